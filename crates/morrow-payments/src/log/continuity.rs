@@ -2,21 +2,21 @@
 //! the heights of its lost blocks again.
 
 use anyhow::{Context, Result, bail, ensure};
-use morrow_client::{Client, SenderHistory};
+use morrow_client::SenderHistory;
 use morrow_types::{BranchPosition, Height, LogHeader, RecoveryHistory};
 
-use super::pruning::is_pruned_anywhere;
+use super::source::LogSource;
 use crate::Record;
-use crate::record::{TransactionError, UnconfirmedCursor};
+use crate::record::{TransactionError, UnconfirmedCursor, find_branch_end};
 
 /// Fails unless the log still has the last block and the last transfer that `record` has read.
-pub async fn check_continuity(client: &Client, record: &Record) -> Result<()> {
+pub async fn check_continuity(client: &impl LogSource, record: &Record) -> Result<()> {
     Ok(compare_with_log(client, record).await??)
 }
 
 /// The inner error means that `record` may lack payments, but nothing suggests that its own are lost.
 async fn compare_with_log(
-    client: &Client,
+    client: &impl LogSource,
     record: &Record,
 ) -> Result<Result<(), UnconfirmedCursor>> {
     let cursor = record.execute(|it| Ok(it.get_cursor().clone())).await?;
@@ -30,16 +30,17 @@ async fn compare_with_log(
     // While the log is shorter than the record, only its latest header shows the loss.
     record.check_headers(vec![latest]).await?;
     let mut recoveries = fetch_recoveries(client, &latest).await?;
-    if recoveries.is_branch_evicted(read_height) {
+    let imported_heights = anchors.imported_blocks.keys().map(|it| it.0);
+    if (imported_heights.chain([read_height])).any(|it| recoveries.is_branch_evicted(it)) {
         Box::pin(client.restore_evicted_recoveries(&mut recoveries)).await;
     }
     let branch_end = anchors.find_branch_end(&recoveries);
     let mut is_unanswered = false;
-    for &(height, timestamp_ms) in &anchors.imported_blocks {
+    for (&(height, timestamp_ms), &branch_id) in &anchors.imported_blocks {
         // Without a recovery below it, a block that too few members answer for stays listed for a
         // later comparison. A client that reaches only one node must still pay.
-        // An archive can have shown the file a recovery since the import.
-        let is_optional = height <= branch_end && !anchors.may_be_abandoned(height, timestamp_ms);
+        // The entry's own branch counts, because an archive can have changed that of the file.
+        let is_optional = height <= find_branch_end(&recoveries, branch_id);
         if is_optional && is_unanswered {
             continue;
         }
@@ -59,7 +60,7 @@ async fn compare_with_log(
                     is_unanswered = true;
                     continue;
                 }
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(error),
             }
         }
         // From now on, a loss of this block is also one of the last transfer.
@@ -139,7 +140,11 @@ async fn compare_with_log(
 }
 
 /// Records the branch of the block with `header`, up to which `record` has read the log.
-pub async fn record_branch(client: &Client, record: &Record, header: &LogHeader) -> Result<()> {
+pub async fn record_branch(
+    client: &impl LogSource,
+    record: &Record,
+    header: &LogHeader,
+) -> Result<()> {
     let (header, recoveries) = (*header, fetch_recoveries(client, header).await?);
     let update = record.execute(move |tables| {
         tables.get_cursor().anchors.set_branch(&header, recoveries);
@@ -148,13 +153,13 @@ pub async fn record_branch(client: &Client, record: &Record, header: &LogHeader)
     update.await
 }
 
-async fn fetch_recoveries(client: &Client, header: &LogHeader) -> Result<RecoveryHistory> {
+async fn fetch_recoveries(client: &impl LogSource, header: &LogHeader) -> Result<RecoveryHistory> {
     let recoveries = client.fetch_recoveries(header).await;
     recoveries.with_context(|| format!("no validator has sent block {}", header.height))
 }
 
 /// Like [`check_continuity`], but accepts a record that may only lack payments.
-pub async fn search_for_lost_blocks(client: &Client, record: &Record) -> Result<()> {
+pub async fn search_for_lost_blocks(client: &impl LogSource, record: &Record) -> Result<()> {
     compare_with_log(client, record).await.map(drop)
 }
 
@@ -167,7 +172,7 @@ pub fn is_refusal(error: &anyhow::Error) -> bool {
 /// Returns false if the block at `height` is pruned. A hostile node can still serve a lost block, so
 /// its branch is also compared with any `recoveries`.
 async fn compare_block(
-    client: &Client,
+    client: &impl LogSource,
     record: &Record,
     height: Height,
     recoveries: Option<&RecoveryHistory>,
@@ -191,7 +196,7 @@ async fn compare_block(
         return Ok(true);
     }
     ensure!(
-        is_pruned_anywhere(client, height).await,
+        client.is_pruned_anywhere(height).await,
         "no validator has sent the header of block {height}, which the state file has read"
     );
     Ok(false)

@@ -77,22 +77,39 @@ impl<'a> LogImport<'a> {
             ChainError::WrongLaneIndexes(header.height)
         );
         let position = BranchPosition::from_block(self.record.get_network(), &header, lane_indexes);
+        let receipts = block.list_receipts(&self.record.account.sender);
+        self.add_contents(header, position, receipts).await
+    }
+
+    /// Adds the block with `header` at `position`, in which the account has `receipts`.
+    pub(crate) async fn add_contents(
+        &mut self,
+        header: LogHeader,
+        position: BranchPosition,
+        receipts: Vec<Receipt>,
+    ) -> Result<()> {
         let continued = self
             .headers
             .filter(|(_, last)| last.height.plus(1) == header.height);
+        // Across such a gap, the record checks each archive as if it were imported separately.
+        let is_undecidable = position.recoveries.is_block_undecidable(&self.position)
+            && position.timestamp_ms > self.position.timestamp_ms;
         ensure!(
-            !position.conflicts_with(&self.position)
+            (is_undecidable || !position.conflicts_with(&self.position))
                 && continued.is_none_or(|(_, last)| last.compute_digest() == header.previous),
             "the archived blocks {} and {} are on different branches, because the network has lost blocks. Use archives that were exported after the loss",
             self.position.height,
             header.height
         );
+        // A commit checks only its last block, which may have evicted the branches of earlier ones.
+        if position.recoveries != self.position.recoveries && !self.uncommitted_headers.is_empty() {
+            self.commit().await?;
+        }
         self.position = position;
         self.anchor = continued.and(self.anchor);
         self.uncommitted_headers.push(header);
         self.headers = Some((continued.map_or(header, |(first, _)| first), header));
-        self.transfers
-            .extend(block.list_receipts(&self.record.account.sender));
+        self.transfers.extend(receipts);
         if self.transfers.len() >= MAX_BUFFERED_TRANSFERS
             || self.committed_at.elapsed() >= COMMIT_INTERVAL
         {
@@ -111,13 +128,18 @@ impl<'a> LogImport<'a> {
         let check = (self.record)
             .execute(move |it| Ok(it.get_cursor().anchors.check_archived_block(&position)));
         check.await??;
-        self.record
-            .check_headers(std::mem::take(&mut self.uncommitted_headers))
-            .await?;
+        let headers = std::mem::take(&mut self.uncommitted_headers);
+        let block_keys = Vec::from_iter(headers.iter().map(|it| (it.height, it.timestamp_ms)));
+        self.record.check_headers(headers).await?;
         let transfers = std::mem::take(&mut self.transfers);
         let recoveries = self.position.recoveries.clone();
+        let branch_id = recoveries.get_branch_id(last.height);
         let previous_anchor = self.anchor;
         let commit = self.record.execute(move |tables| {
+            tables
+                .get_cursor()
+                .anchors
+                .update_imported_branches(&recoveries);
             (tables.get_cursor()).trust_archived_blocks(first.height, &last, recoveries)?;
             let mut anchor = previous_anchor;
             let cursor = tables.get_cursor();
@@ -139,7 +161,11 @@ impl<'a> LogImport<'a> {
             let anchor = anchor.filter(|_| cursor.next_height != last.height.plus(1));
             let blocks = &mut cursor.anchors.imported_blocks;
             previous_anchor.inspect(|it| _ = blocks.remove(it));
-            blocks.extend(anchor);
+            blocks.extend(anchor.map(|it| (it, branch_id)));
+            // The archive certifies the branch of each block that an earlier import has listed.
+            for key in block_keys {
+                blocks.entry(key).and_modify(|it| *it = branch_id);
+            }
             Ok(anchor)
         });
         self.anchor = commit.await?;

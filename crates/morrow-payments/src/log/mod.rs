@@ -1,10 +1,11 @@
 //! Keeps the record current with the log, and lets payments and lookups wait for that.
 
-mod continuity;
+pub(crate) mod continuity;
 mod follower;
 mod import;
 mod pruning;
 mod quorum_read;
+pub(crate) mod source;
 
 use std::pin::pin;
 use std::sync::atomic::Ordering;

@@ -30,7 +30,7 @@ use file::RecordFile;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{LogHeader, Network, Receipt};
 use network_marker::NetworkMarker;
-pub(crate) use summary::CompetingAttempt;
+pub(crate) use summary::{CompetingAttempt, find_branch_end};
 use summary::{NetworkState, Summary};
 pub(crate) use tables::Tables;
 use tokio::sync::{oneshot, watch};
@@ -199,8 +199,8 @@ impl Record {
             tables.put_receipt(&receipt)?;
             let is_new = tables.settle_transfer(&receipt, false)?;
             if is_new {
-                let blocks = &mut tables.get_cursor().anchors.imported_blocks;
-                blocks.insert((header.height, header.timestamp_ms));
+                let anchors = &mut tables.get_cursor().anchors;
+                anchors.add_imported_block(header.height, header.timestamp_ms);
             }
             Ok(is_new)
         })

@@ -1,6 +1,6 @@
 //! The one row from which a transaction verifies everything else that it reads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -102,22 +102,31 @@ pub struct Anchors {
     last_block: Option<(Height, Digest)>,
     /// The height and the timestamp of each block that has supplied a payment offline, and has not
     /// been compared with the log. Nothing links it to the cursor or to the last transfer.
-    pub imported_blocks: BTreeSet<(Height, u64)>,
+    /// The value is the id of a branch whose log has the block, so only a recovery that ends that
+    /// branch below the block's height can abandon it.
+    pub imported_blocks: BTreeMap<(Height, u64), u64>,
+}
+
+/// Returns the last height that the log with `recoveries` shares with the branch `branch_id`, or 0
+/// if that branch is not listed.
+pub fn find_branch_end(recoveries: &RecoveryHistory, branch_id: u64) -> Height {
+    let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX - 1)]);
+    branch_ends
+        .find(|it| recoveries.get_branch_id(*it) == branch_id)
+        .unwrap_or_default()
 }
 
 impl Anchors {
     /// Returns the height above which `recoveries` have abandoned the file's blocks, unless it has
     /// read them after the recovery.
     pub fn find_branch_end(&self, recoveries: &RecoveryHistory) -> Height {
-        let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX - 1)]);
-        branch_ends
-            .find(|it| recoveries.get_branch_id(*it) == self.branch_id)
-            .unwrap_or_default()
+        find_branch_end(recoveries, self.branch_id)
     }
 
     /// Adopts the branch of the block with `header`, which certifies `recoveries`.
     pub fn set_branch(&mut self, header: &LogHeader, recoveries: RecoveryHistory) {
         self.branch_id = recoveries.get_branch_id(header.height);
+        self.update_imported_branches(&recoveries);
         if recoveries == self.recoveries {
             self.recovered_ms = self.recovered_ms.min(header.timestamp_ms);
         } else if !self.recoveries.extends_history(&recoveries) {
@@ -125,23 +134,44 @@ impl Anchors {
         }
     }
 
-    /// Adds the block of the last transfer to `imported_blocks`, before an import replaces it.
-    pub fn retain_last_transfer(&mut self) {
-        if self.last_transfer_ms > 0 && self.last_transfer_height >= self.trusted_height {
-            (self.imported_blocks).insert((self.last_transfer_height, self.last_transfer_ms));
+    /// Moves each imported block that `recoveries` keep to their latest branch, before a later block
+    /// evicts the id of the earlier one.
+    pub fn update_imported_branches(&mut self, recoveries: &RecoveryHistory) {
+        for ((height, _), branch_id) in &mut self.imported_blocks {
+            if *height <= find_branch_end(recoveries, *branch_id) {
+                *branch_id = recoveries.get_branch_id(Height(u64::MAX));
+            }
         }
     }
 
+    /// Adds the block of the last transfer to `imported_blocks`, before an import replaces it.
+    pub fn retain_last_transfer(&mut self) {
+        if self.last_transfer_ms > 0 && self.last_transfer_height >= self.trusted_height {
+            self.add_imported_block(self.last_transfer_height, self.last_transfer_ms);
+        }
+    }
+
+    /// Lists a block that no recovery before the file's branch has abandoned. An existing entry keeps
+    /// its branch, because the file may have adopted a later one without a check of that block.
+    pub fn add_imported_block(&mut self, height: Height, timestamp_ms: u64) {
+        (self.imported_blocks.entry((height, timestamp_ms))).or_insert(self.branch_id);
+    }
+
     /// Returns whether a recovery that the file knows of may have abandoned a block of unknown branch.
-    pub fn may_be_abandoned(&self, height: Height, timestamp_ms: u64) -> bool {
+    fn may_be_abandoned(&self, height: Height, timestamp_ms: u64) -> bool {
         let fork_height = self.recoveries.iter_heights().next();
         fork_height.is_some_and(|it| height > it) && timestamp_ms < self.recovered_ms
     }
 
     /// Fails if a recovery that the file knows of has abandoned the archived `block`.
     pub fn check_archived_block(&self, block: &BranchPosition) -> Result<()> {
+        // If `block` has evicted the file's latest recovery, its timestamp decides, as for a receipt.
+        let is_fork_evicted = (self.recoveries.iter_heights().last())
+            .is_some_and(|it| block.recoveries.is_branch_evicted(it.plus(1)))
+            && self.recoveries.iter_heights().next() == block.recoveries.iter_heights().next();
         ensure!(
             !self.recoveries.excludes_block(block)
+                || (is_fork_evicted && !self.may_be_abandoned(block.height, block.timestamp_ms))
                 || self.recoveries.is_branch_evicted(block.height),
             "block {} of the archive and the state file are on different branches, because the network has lost blocks. Use an archive that was exported after the loss",
             block.height
@@ -181,7 +211,7 @@ impl NetworkState {
         let mut imported =
             (anchors.imported_blocks).range((header.height, 0)..=(header.height, u64::MAX));
         if is_unlinked
-            || imported.any(|it| it.1 != header.timestamp_ms)
+            || imported.any(|((_, timestamp_ms), _)| *timestamp_ms != header.timestamp_ms)
             || (anchors.last_transfer_ms > 0
                 && contradicts(anchors.last_transfer_height, anchors.last_transfer_ms))
         {

@@ -1,4 +1,5 @@
 mod attempts;
+mod branches;
 mod damage;
 mod restores;
 mod spellings;

@@ -288,19 +288,20 @@ fn idle_key_pays_after_the_latest_block_has_evicted_its_branch() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_file_on_an_evicted_branch_imports_a_current_archive() {
+fn file_on_an_evicted_branch_imports_a_current_archive() {
     let (network, account) = pay_on_evicted_branch();
-    // With one block, the result does not depend on where the import commits.
     let height = network.get_metric(0, "morrow_durable_height") as u64;
     export_archive(&network, "current", height, height);
-    let output = network.run_client(&account.format_command("reconcile", "--archive current"));
-    assert!(output.status.success(), "known issue: {output:?}");
+    export_archive(&network, "whole", 1, height);
+    for flags in ["--archive current", "--archive whole"] {
+        network.run_json(&account.format_command("reconcile", flags));
+    }
+    network.run_json(&account.format_single("r2", 2));
+    account.assert_paid(&network, [1, 2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_client_that_reaches_one_node_pays_after_a_move_and_an_import() {
+fn client_that_reaches_one_node_pays_after_a_move_and_an_import() {
     let mut network = TestNetwork::start(&SHORT_LIFETIME);
     let account = Account::generate(&network, "bank");
     let reconcile = account.format_command("reconcile", "");
@@ -317,8 +318,7 @@ fn known_issue_client_that_reaches_one_node_pays_after_a_move_and_an_import() {
     network.run_json(&account.format_command("reconcile", "--receipt r2.json"));
     write_lone_node_list(&network);
     let command = account.format_single("r3", 3) + " --nodes lone.json --validator 0 --timeout 10";
-    let output = network.run_client(&command);
-    assert!(output.status.success(), "known issue: {output:?}");
+    network.run_json(&command);
 }
 
 /// The hostile API reports that it is ready, and serves an observer's copy of the lost blocks.
