@@ -26,7 +26,8 @@ const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 pub struct PayerConfig {
     /// The limit on a payment's waits for the network. The default is the client's default timeout.
     pub timeout: Option<Duration>,
-    /// Which receipts the record keeps, at about 1 KB each, so that they outlast pruning.
+    /// Which receipts the record keeps, at about 1 KB each, so that they outlast pruning. It also
+    /// keeps those of another copy's payments, unless [`Record::set_receipt_storage`] has disabled that.
     pub stored_receipts: StoredReceipts,
 }
 

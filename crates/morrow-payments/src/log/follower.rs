@@ -262,11 +262,9 @@ impl LogFollower {
             // The log may have become shorter than the cursor, which the latest header shows.
             None => drop(self.fetch_latest_height().await?),
         }
-        let is_at_end =
-            matches!(is_latest, Ok(true)) && header.is_some_and(|it| it.height < end.height);
         let commit = self.record.execute(move |tables| {
             for receipt in &receipts {
-                tables.settle_transfer(receipt, stores_receipts || tables.stores_receipts())?;
+                tables.settle_logged_transfer(receipt, stores_receipts)?;
             }
             tables.advance_cursor(
                 start.height,
@@ -274,9 +272,6 @@ impl LogFollower {
                 header.map_or(0, |it| it.timestamp_ms),
             )?;
             header.inspect(|it| tables.get_cursor().record_last_block(it));
-            if is_at_end {
-                tables.get_cursor().finish_rebuild();
-            }
             if let Some((header, recoveries)) = branch_header.zip(recoveries)
                 && header.height < tables.get_cursor().next_height
             {

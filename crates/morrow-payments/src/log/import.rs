@@ -149,7 +149,7 @@ impl<'a> LogImport<'a> {
                 cursor.anchors.retain_last_transfer();
             }
             for receipt in &transfers {
-                if tables.settle_transfer(receipt, tables.stores_receipts())? {
+                if tables.settle_logged_transfer(receipt, false)? {
                     let header = &receipt.certified.header;
                     anchor = Some((header.height, header.timestamp_ms));
                 }

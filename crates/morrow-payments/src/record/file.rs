@@ -19,7 +19,7 @@ use tempfile::NamedTempFile;
 use super::checkpointer::{Checkpointer, run_checkpoint};
 use super::damage::{Damaged, classify_error};
 use super::index::Index;
-use super::summary::{IS_REBUILDING, Summary};
+use super::summary::Summary;
 use super::{Tables, migration};
 use crate::account::Account;
 
@@ -154,9 +154,6 @@ impl RecordFile {
             }
             if is_adopted {
                 tables.adopt_network()?;
-                if tables.summary.next_row_id == 1 && tables.get_cursor().timestamp_ms == 0 {
-                    tables.get_cursor().set_flag(IS_REBUILDING, true);
-                }
             }
             match is_alone {
                 true => migration::copy_pending_files(path, tables),

@@ -88,6 +88,23 @@ impl Tables<'_> {
     /// Records a verified receipt of the account. Returns whether it settled a reference. With
     /// `is_stored`, the receipt of such a reference is kept.
     pub fn settle_transfer(&mut self, receipt: &Receipt, is_stored: bool) -> Result<bool> {
+        self.apply_receipt(receipt, |_, _| is_stored)
+    }
+
+    /// Like [`Self::settle_transfer`], for a complete receipt from the log or an archive. It is also
+    /// kept if a gateway may need it, because a gateway reads no block below the cursor.
+    pub fn settle_logged_transfer(&mut self, receipt: &Receipt, is_stored: bool) -> Result<bool> {
+        self.apply_receipt(receipt, |tables, has_id| {
+            is_stored || tables.stores_receipt(has_id)
+        })
+    }
+
+    /// The second argument of `is_stored` is whether an entry has the id of `receipt`.
+    fn apply_receipt(
+        &mut self,
+        receipt: &Receipt,
+        is_stored: impl FnOnce(&Self, bool) -> bool,
+    ) -> Result<bool> {
         let settlement = Settlement::from(receipt);
         let anchors = &mut self.get_cursor().anchors;
         if settlement.height > anchors.last_transfer_height {
@@ -114,7 +131,7 @@ impl Tables<'_> {
         if is_other_transfer {
             return Ok(false);
         }
-        if is_stored {
+        if is_stored(self, entry.as_ref().is_some_and(|it| it.id == id)) {
             self.put_receipt(receipt)?;
         }
         // The rows of older formats had no checksums and no proof of their spelling, so the log

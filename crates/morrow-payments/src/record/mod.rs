@@ -167,7 +167,9 @@ impl Record {
             tables
                 .get_cursor()
                 .set_flag(summary::STORES_RECEIPTS, stores_receipts);
-            tables.get_cursor().finish_rebuild();
+            tables
+                .get_cursor()
+                .set_flag(summary::OMITS_RECEIPTS, !stores_receipts);
             Ok(())
         })
         .await

@@ -4,7 +4,7 @@ use anyhow::Result;
 use morrow_types::{Receipt, encode};
 use rusqlite::OptionalExtension;
 
-use super::summary::{IS_REBUILDING, STORES_RECEIPTS};
+use super::summary::{OMITS_RECEIPTS, STORES_RECEIPTS};
 use super::{Settlement, Tables};
 
 pub struct StoredReceipt {
@@ -14,10 +14,11 @@ pub struct StoredReceipt {
 }
 
 impl Tables<'_> {
-    /// Returns whether a gateway may rely on this file for the receipts in the log.
-    pub fn stores_receipts(&self) -> bool {
-        self.get_network(self.network_number)
-            .has_flag(STORES_RECEIPTS | IS_REBUILDING)
+    /// Returns whether a gateway may rely on this file for a receipt in the log. Unless the file
+    /// `has_id`, another copy has paid, and this file may be a backup that replaces a gateway's.
+    pub(super) fn stores_receipt(&self, has_id: bool) -> bool {
+        let network = self.get_network(self.network_number);
+        network.has_flag(STORES_RECEIPTS) || !(has_id || network.has_flag(OMITS_RECEIPTS))
     }
 
     /// Stores a verified receipt.

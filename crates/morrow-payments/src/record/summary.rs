@@ -24,9 +24,8 @@ pub(super) const HAS_TIMESTAMP_HEIGHT: u32 = 2;
 pub(super) const HAS_LOST_BLOCKS: u32 = 4;
 /// Format 4 did not record the block with `timestamp_ms`, which is assumed to be the last one read.
 pub(super) const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
-/// The file was adopted without entries, and has not reached the end of the log since. It may
-/// replace that of a gateway, which reads no block below the cursor, so it stores the receipts.
-pub(super) const IS_REBUILDING: u32 = 16;
+/// The file's gateway stores no receipts, so it needs none of another copy's payments either.
+pub(super) const OMITS_RECEIPTS: u32 = 16;
 
 /// Starts a row in which the fields with `borsh(skip)` precede the others. Format 4 lacks them.
 const EXTENSION_PREFIX: &[u8] = b"morrow/summary/5";
@@ -270,11 +269,6 @@ impl NetworkState {
             header.height
         );
         Ok(())
-    }
-
-    /// Records that the file has reached the end of the log.
-    pub fn finish_rebuild(&mut self) {
-        self.set_flag(IS_REBUILDING, false);
     }
 
     /// Accepts the blocks below the cursor without a confirmation by the validators.

@@ -126,10 +126,12 @@ fn outage_does_not_lift_the_refusal_of_another_networks_state_file() {
 #[test]
 fn command_stores_the_receipts_that_it_reads_for_a_stopped_gateway() {
     let network = TestNetwork::start(&[]);
-    for (name, flags, expected_count) in [("bank", "", 3), ("small", "--no-stored-receipts", 0)] {
+    for (name, flags, expected_count) in [("bank", "", 4), ("small", "--no-stored-receipts", 0)] {
         let account = Account::generate(&network, name);
         GatewayProcess::start(&network, &account, flags).stop(Signal::TERM);
         network.run_json(&account.write_rows(&network, 1..=3));
+        let copy_flags = format!(" --state {name}-copy.state --adopt-state");
+        network.run_json(&(account.format_single("r4", 4) + &copy_flags));
         network.run_json(&account.format_command("reconcile", ""));
         let connection = Connection::open(&account.state_path).unwrap();
         let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
@@ -151,8 +153,7 @@ fn rebuilt_file_stores_the_receipts_of_the_earlier_payments() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_backup_from_before_the_first_gateway_stores_its_receipts() {
+fn backup_from_before_the_first_gateway_stores_its_receipts() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     network.run_json(&account.write_rows(&network, 1..=1));
@@ -164,8 +165,7 @@ fn known_issue_backup_from_before_the_first_gateway_stores_its_receipts() {
     network.run_json(&account.format_command("reconcile", ""));
     let connection = Connection::open(&account.state_path).unwrap();
     let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
-    let receipt_count: u32 = count.unwrap();
-    assert!(receipt_count >= 3, "known issue");
+    assert_eq!(count, Ok(3));
 }
 
 /// A receipt usually arrives before the state file has read its block. On a loaded machine, that
