@@ -75,7 +75,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let load_files = async {
         let credentials = arguments.load_credentials()?;
         let key = arguments.account.read_key()?;
-        let client = arguments.connect_client().await?;
+        let client = arguments.connect_client(true).await?;
         let record = arguments
             .account
             .open_record(&key, &arguments.connection)
@@ -109,7 +109,8 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
 
     let load_settings = move || {
         let credentials = arguments.load_credentials()?;
-        let client = Handle::current().block_on(arguments.connect_client())?;
+        // An outage of the nodes must not keep a withdrawn token valid.
+        let client = Handle::current().block_on(arguments.connect_client(false))?;
         let network_id = client.get_network().id;
         ensure!(
             network_id == network.id,
@@ -131,7 +132,7 @@ impl Arguments {
         self.timeout.map(Duration::from_secs)
     }
 
-    async fn connect_client(&self) -> Result<Client> {
+    async fn connect_client(&self, requires_answer: bool) -> Result<Client> {
         let config = ClientConfig {
             sheds_overload: true,
             timeout: self.get_timeout(),
@@ -139,7 +140,7 @@ impl Arguments {
             max_pending_count: 2 * self.max_pending as usize,
             ..ClientConfig::default()
         };
-        self.connection.connect(config).await
+        self.connection.create_client(config, requires_answer).await
     }
 
     fn load_credentials(&self) -> Result<Credentials> {

@@ -177,6 +177,25 @@ fn reload_ends_a_stream_only_if_its_token_is_withdrawn() {
 }
 
 #[test]
+fn token_is_reloaded_while_the_only_node_is_down() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, &network.get_node_flag(0));
+    network.stop_validator(0, Signal::TERM);
+    network.write_file("token", "renewed");
+    gateway.reload_config();
+    assert_eq!(
+        gateway.client.request_json("GET /v1/payments/r1", "").0,
+        401
+    );
+
+    network.write_file("token", TOKEN);
+    gateway.reload_config();
+    network.start_validators(0..1);
+    gateway.client.pay_until_acknowledged(1..=1);
+}
+
+#[test]
 fn client_certificate_is_reloaded() {
     let hosts = tempfile::NamedTempFile::new().unwrap();
     fs::write(&hosts, "127.0.0.1\n".repeat(4)).unwrap();
