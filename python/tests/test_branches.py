@@ -6,8 +6,16 @@ from contextlib import closing
 
 import pytest
 
-from mock_network import MockNetwork, MockValidator, create_streamer
-from morrow_client import Block, UnavailableError
+from fake_log import create_receipt
+from mock_network import (
+    MockNetwork,
+    MockValidator,
+    create_responder,
+    create_streamer,
+    encode_receipt,
+)
+from morrow_client import Acknowledged, Block, Found, UnavailableError, Unknown
+from morrow_client._proto import morrow_pb2 as proto
 
 HOUR_MS = 3_600_000
 MAX_RECOVERY_COUNT = 16
@@ -46,6 +54,23 @@ def test_follower_takes_no_abandoned_block(mock: MockNetwork, epoch: int, is_rea
     for validator in mock.validators[1:]:
         validator.status_delay_s = 2.5
     assert list(mock.create_client().follow(1, 3)) == mock.log.blocks
+
+
+def test_only_receipts_of_the_current_branch_are_accepted(mock: MockNetwork) -> None:
+    mock.log.start_ms -= HOUR_MS
+    kept, lost = (mock.log.append_block([mock.log.create_transfer(it)]) for it in range(2))
+    recover_from(mock, [1])
+    current = mock.log.append_block([mock.log.create_transfer(2)])
+    serve_blocks(mock.validators, mock.log.blocks, True)
+    serve_blocks(mock.validators[:1], [kept, lost], True)
+    client = mock.create_client()
+    for block in kept, current, lost:
+        answer = proto.TransferResult(receipt=encode_receipt(create_receipt(block, 0)))
+        mock.set_responders(create_responder(answer))
+        transfer = block.transfers[0]
+        lookup = client.get_receipt(transfer.fields.sender, transfer.fields.id)
+        expected = (Unknown, Unknown) if block is lost else (Found, Acknowledged)
+        assert (type(lookup), type(client.submit(transfer))) == expected
 
 
 def test_hostile_and_isolated_nodes_do_not_outvote_the_ready_ones() -> None:

@@ -60,6 +60,10 @@ class BranchSurvey:
         self._membership = membership
         self._connections = connections
         self._latest = _SurveyResult((), 0)
+        # When a survey for a receipt last ended without a result.
+        self._failed_at = -math.inf
+        # A header that is known to be on each branch, by branch id.
+        self._headers: dict[int, Header] = {}
 
     def get_lifetime_s(self) -> float:
         """Returns the time in which a recovery can go unnoticed. Validators wait 30Δ before one."""
@@ -76,6 +80,33 @@ class BranchSurvey:
                 return None
             self._latest = latest = result
         return latest.recoveries if height <= latest.max_height else None
+
+    def may_precede_recovery(self, header: Header) -> bool:
+        """Returns whether the block is old enough for a recovery to have abandoned it."""
+        return get_block_age_s(header) > self.get_lifetime_s()
+
+    def is_receipt_disputed(self, header: Header) -> bool:
+        """Returns whether a recovery may have abandoned the block with the verified `header`.
+
+        Above a recovery that the nodes show, one of them must prove the block's branch.
+        """
+        may_survey = time.monotonic() - self._failed_at > self.get_lifetime_s()
+        if may_survey and self.confirm_height(0) is None:
+            self._failed_at = time.monotonic()
+        recoveries, height = self._latest.recoveries, header.height
+        if all(height <= it.height for it in recoveries):
+            return False
+        branch_id = get_branch_id(recoveries, height)
+        if (known := self._headers.get(branch_id)) and _follows_header(header, known):
+            return False
+        for served, listed in ask_validators(self._connections, partial(self._fetch_block, height)):
+            if served.height == height and get_branch_id(listed, height) == branch_id:
+                self._headers[branch_id] = served
+                return served != header
+            # The block can also follow a recovery that is later than the survey.
+            if served == header:
+                return excludes_block(recoveries, height, listed)
+        return True
 
     def _survey_nodes(self, previous: _SurveyResult) -> _SurveyResult | None:
         started_at = time.monotonic()
@@ -133,6 +164,15 @@ class BranchSurvey:
 def get_block_age_s(header: Header) -> float:
     """Returns the distance of the block's time from the local clock, in either direction."""
     return abs(time.time() - header.timestamp_ms / 1000)
+
+
+def _follows_header(header: Header, known: Header) -> bool:
+    """An abandoned block precedes every block of the branch that has replaced it."""
+    return header == known or (
+        header.height > known.height
+        and header.view > known.view
+        and header.timestamp_ms > known.timestamp_ms
+    )
 
 
 def _create_result(tip: _TipReport, max_height: float = math.inf) -> _SurveyResult:

@@ -17,6 +17,7 @@ from ._request_queue import MAX_PENDING_REQUESTS, RequestQueue
 from ._requests import Request, Result, RetryAction
 from ._server_user import ServerUserError
 from .errors import FormatError, ProofError
+from .header import Header
 from .outcome import Unknown, UnknownCause
 
 _MIN_LOOKUP_TIMEOUT_S = 10.0
@@ -96,10 +97,17 @@ class Dispatcher(Generic[Result]):
         self._unstarted = RequestQueue[Request[Result]]()
         self._pending: dict[int, Pending[Result]] = {}
         self._results: dict[int, Result] = {}
+        # The requests whose receipt was old enough on arrival to be from an abandoned block.
+        self._unchecked: list[tuple[int, Request[Result], Header]] = []
 
     def run_requests(self, requests: Iterable[Request[Result]]) -> list[Result]:
         """Returns the results in the order of `requests`, which is consumed as calls complete."""
         self._unstarted.feed_consumer(requests, self._run_loop, lambda: self._completed.put(None))
+        for index, request, header in self._unchecked:
+            if self._epochs.branch_survey.is_receipt_disputed(header):
+                detail = f"the receipt's block {header.height} is not shown to be in the log"
+                request.last_failure = Unknown(UnknownCause.FALSE_ANSWER, detail)
+                self._results[index] = request.get_fallback_result()
         return [self._results[index] for index in range(len(self._results))]
 
     def _update_timing(self) -> None:
@@ -319,6 +327,9 @@ class Dispatcher(Generic[Result]):
 
     def _finish_request(self, pending: Pending[Result], result: Result, now: float) -> None:
         self._results[pending.index] = result
+        header = pending.request.header
+        if header and self._epochs.branch_survey.may_precede_recovery(header):
+            self._unchecked.append((pending.index, pending.request, header))
         del self._pending[pending.index]
         self._unstarted.record_result()
         for connection, call in pending.calls.items():

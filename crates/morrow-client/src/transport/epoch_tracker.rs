@@ -12,7 +12,9 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{BranchPosition, Configuration, Height, Network, ValidatorIndex, get_quorum};
+use morrow_types::{
+    BranchPosition, Configuration, Height, LogHeader, Network, ValidatorIndex, get_quorum,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -124,6 +126,13 @@ impl EpochTracker {
             network.parameters = latest.change.parameters;
         }
         network
+    }
+
+    /// Calls [`BranchSurvey::is_receipt_disputed`] with the parameters of the latest known epoch.
+    pub async fn is_receipt_disputed(&self, header: &LogHeader) -> bool {
+        let network = self.get_network();
+        // The future is large and rarely needs its requests.
+        Box::pin(self.branch_survey.is_receipt_disputed(&network, header)).await
     }
 
     /// Returns the time without an answer to a unary call after which more validators are asked.

@@ -109,7 +109,17 @@ impl LookupClient {
             target.set_late(answer.is_err());
             let signer = answer.as_ref().ok().and_then(|(_, signer)| *signer);
             match answer.and_then(|(answer, _)| self.check_answer(answer, sender, id)) {
-                Ok(Answer::Receipt(receipt)) => return Ok(Lookup::Found(receipt)),
+                Ok(Answer::Receipt(receipt)) => {
+                    let header = receipt.certified.header;
+                    if !self.epochs.is_receipt_disputed(&header).await {
+                        return Ok(Lookup::Found(receipt));
+                    }
+                    let reason = format!(
+                        "the receipt's block {} is not shown to be on the current branch",
+                        header.height
+                    );
+                    tally.error = Some(target.connector.create_error(reason));
+                }
                 Ok(Answer::Expired) if self.trusted == Some(target.index) => {
                     return Ok(Lookup::Expired);
                 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use morrow_client::{
-    ClientConfig, ClientError, FollowConfig, Follower, Lookup, Outcome, get_unix_ms,
+    ClientConfig, ClientError, FollowConfig, Follower, Lookup, Outcome, TransferLister, get_unix_ms,
 };
-use morrow_types::{Configuration, Height};
+use morrow_types::{Configuration, Height, LogPosition, Transfer};
 
 use crate::support::mock::Behavior::{self, Abandoned, Honest, SlowStatus, Unavailable, Unready};
 use crate::support::mock::MockNetwork;
@@ -52,6 +52,59 @@ async fn follower_takes_no_abandoned_block() {
         recover_from(&mock, 1);
         let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
         assert_current_blocks(&mock, &mut follower, 3).await;
+    }
+}
+
+/// Returns a network whose preferred validator serves abandoned receipts, and three transfers: one
+/// that the second recovery has kept, one that it has lost, and one that has replaced the latter.
+async fn replace_transfer() -> (MockNetwork, [Transfer; 3]) {
+    let mock = MockNetwork::start(&[Behavior::AbandonedReceipts, Honest, Honest, Honest]).await;
+    let start_ms = get_unix_ms() - 100_000;
+    append_old_blocks(&mock, 1);
+    let transfers = [(0, 1), (1, 0), (2, 2)].map(|(number, recovery_height)| {
+        let mut log = mock.log.lock().unwrap();
+        if recovery_height > 0 {
+            log.recover_from(Height(recovery_height));
+        }
+        let transfer = sign_transfer(&mock.network, start_ms, number);
+        log.append_block(start_ms + number, std::slice::from_ref(&transfer));
+        transfer
+    });
+    (mock, transfers)
+}
+
+#[tokio::test]
+async fn abandoned_receipt_replaces_no_listed_transfer() {
+    let (mock, [kept, _, current]) = replace_transfer().await;
+    let client = mock.create_client(ClientConfig::default());
+    let mut lister = TransferLister::new(client, kept.to_ref().get_sender());
+    let page = lister.list_page(LogPosition::from_height(Height(1)), false);
+    let receipts = page.await.unwrap().receipts.into_iter();
+    assert!(receipts.map(|it| it.transfer).eq([kept, current]));
+}
+
+#[tokio::test]
+async fn abandoned_receipt_is_not_found() {
+    let (mock, transfers) = replace_transfer().await;
+    let client = mock.create_client(ClientConfig::default());
+    for (transfer, expected) in transfers.iter().zip([true, false, true]) {
+        let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
+        let lookup = client.get_receipt(sender, id).await.unwrap();
+        assert_eq!(matches!(lookup, Lookup::Found(_)), expected);
+    }
+}
+
+#[tokio::test]
+async fn abandoned_receipt_acknowledges_no_submission() {
+    let (mock, [kept, lost, _]) = replace_transfer().await;
+    let client = mock.create_client(ClientConfig::default());
+    assert!(matches!(
+        client.submit(kept).await,
+        Outcome::Acknowledged(_)
+    ));
+    // After a slow answer, an honest validator can order the transfer again.
+    if let Outcome::Acknowledged(receipt) = client.submit(lost).await {
+        assert!(receipt.certified.header.height > Height(3));
     }
 }
 

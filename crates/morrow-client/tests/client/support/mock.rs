@@ -70,6 +70,8 @@ pub enum Behavior {
     Abandoned {
         is_ready: bool,
     },
+    /// It serves the blocks and the receipts from before the latest recovery.
+    AbandonedReceipts,
 }
 
 #[derive(Clone)]
@@ -228,6 +230,10 @@ impl MockValidator {
                 _,
             ) => Answer::Expired,
             (Behavior::Pruned | Behavior::SlowStatus(_), _) => Answer::Pruned,
+            (Behavior::AbandonedReceipts, _) => (log.previous_blocks.iter())
+                .filter_map(|block| block.get_receipt(0))
+                .find(|receipt| receipt.transfer.to_ref().compute_key() == key)
+                .map_or(Answer::NotYetKnown, Answer::Receipt),
             (Behavior::Stalling, _) => Answer::NotYetKnown,
             (behavior, Some(mut receipt)) => {
                 receipt.certified.header.first_sequence += u64::from(behavior == Behavior::Forging);
@@ -280,7 +286,7 @@ impl MockValidator {
     fn list_blocks(&self) -> Vec<Arc<DurableBlock>> {
         let log = self.log.lock().unwrap();
         match self.behavior {
-            Behavior::Abandoned { .. } => log.previous_blocks.clone(),
+            Behavior::Abandoned { .. } | Behavior::AbandonedReceipts => log.previous_blocks.clone(),
             _ => log.blocks.clone(),
         }
     }
@@ -353,7 +359,7 @@ impl Validator for MockValidator {
     ) -> Result<Response<proto::ListTransfersResponse>, Status> {
         self.accept_call().await?;
         let ((sender, range), heartbeat) = (request.get_ref().parse()?, self.create_heartbeat());
-        let blocks = self.log.lock().unwrap().blocks.clone();
+        let blocks = self.list_blocks();
         let mut receipts: Vec<_> = (blocks.iter())
             .flat_map(|block| (0..).map_while(|position| block.get_receipt(position)))
             .filter(|it| it.transfer.to_ref().get_sender() == sender && range.contains(&it.into()))

@@ -90,6 +90,7 @@ impl TestLog {
         self.previous_blocks = self.blocks.clone();
         self.previous_handover = self.handover.take();
         self.blocks.truncate(height.0 as usize);
+        self.positions.retain(|_, it| it.0 < self.blocks.len());
         let mut clock = ClockState::decode(&self.network, &self.lane_indexes);
         (clock.recoveries).add_recovery(height, &hash_lane_indexes(&self.lane_indexes));
         self.lane_indexes = vec![0; self.network.validator_count];
