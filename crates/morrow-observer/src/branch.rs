@@ -89,6 +89,11 @@ impl Observer {
         };
         let tip = self.tip.borrow();
         ensure!(
+            !recoveries.is_block_undecidable(&tip),
+            "the sources cannot show whether the log still has the stored block at height {}, because they lack the blocks that list the recoveries since; pass archives of the later blocks with --import, or start with an empty data directory",
+            tip.height
+        );
+        ensure!(
             !recoveries.excludes_block(&tip),
             "the sources have abandoned the stored block at height {} in a recovery from lost state; keep the data directory as a record, and start with an empty one",
             tip.height

@@ -301,6 +301,26 @@ fn file_on_an_evicted_branch_imports_a_current_archive() {
 }
 
 #[test]
+fn observer_on_an_evicted_branch_resumes_with_an_archive() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let format_command =
+        |height| format!("observe --directory . --data-directory observer --to-height {height}");
+    move_validators(&mut network);
+    let stored_height = network.get_metric(0, "morrow_durable_height") as u64 + 2;
+    network.read_output(&format_command(stored_height));
+    (0..16).for_each(|_| move_validators(&mut network));
+    let height = network.get_metric(0, "morrow_durable_height") as u64;
+    export_archive(&network, "later", stored_height + 1, height);
+    prune_blocks(&mut network, VALIDATOR_COUNT, height);
+    assert_failure(
+        &network.run_client(&format_command(height)),
+        1,
+        "with --import",
+    );
+    network.read_output(&(format_command(height) + " --import later"));
+}
+
+#[test]
 fn client_that_reaches_one_node_pays_after_a_move_and_an_import() {
     let mut network = TestNetwork::start(&SHORT_LIFETIME);
     let account = Account::generate(&network, "bank");
