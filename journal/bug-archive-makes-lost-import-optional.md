@@ -12,11 +12,11 @@ The [check of an imported block](bug-lost-import-below-current-one.md) was optio
 
 ## Fix
 
-The check is also mandatory if a recovery that the file knows of may have abandoned the block.
+The check is mandatory if a recovery that the file did not know of at the import may have abandoned the block.
 
 ## Cost
 
-Such a block needs timestamps from f + 1 members, or `--skip-pruned`. That [also refuses some valid files](bug-import-after-recovery-stops-short-list.md).
+Such a block needs timestamps from f + 1 members, or `--skip-pruned`. The first fix counted every known recovery, and so [refused some valid files](bug-import-after-recovery-stops-short-list.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
-# After 16 recoveries, an idle key's state file refuses a current archive
+# After 16 recoveries, an idle key's state file refused a current archive
 
-Found by a model that tested the [fix for evicted branches](bug-evicted-branch-refuses-state-file.md). No release had it. **This bug is open.**
+Found by a model that tested the [fix for evicted branches](bug-evicted-branch-refuses-state-file.md). No release had it.
 
 ## How it showed
 
@@ -8,14 +8,25 @@ A key paid after one recovery, and all validators were then moved 18 times. `rec
 
 ## Cause
 
-A block lists only the latest recoveries. `check_archived_block` allows for an eviction from the file's list, but not from the block's.
-The blocks between would link the two lists, but the import checks only the last block of each commit.
+A block lists only the latest recoveries. `check_archived_block` allowed for an eviction from the file's list, but not from the block's.
+The blocks between would link the two lists, but the import checks only the last block of each commit. Two archives of one command that were that far apart were refused too.
+
+## Fix
+
+- An import commits before each recovery, so the file follows an archive's branches one at a time.
+- A block that has evicted the file's latest recovery gets the rule for receipts: it must not be older than the file's first block of that branch.
+- Two archives across such a gap are checked as in separate commands.
+
+A payment from such a block is [listed with its branch](bug-import-after-recovery-stops-short-list.md) for the next comparison with the log.
 
 ## Options
 
-None was built. Accepting every undecidable block would also accept an abandoned one. Restoring the evicted recoveries from the archive's earlier blocks looks sound.
-By reading, archives that each span fewer than 15 recoveries, imported in turn, avoid the refusal.
+Accepting every undecidable block would let an abandoned archive mark a current file as lost.
+
+## Cost
+
+One more commit for each recovery in an archive.
 
 ## Test
 
-`known_issue_file_on_an_evicted_branch_imports_a_current_archive` is expected to fail.
+`file_on_an_evicted_branch_imports_a_current_archive`, `archives_that_are_many_recoveries_apart_are_imported_together` and `abandoned_archive_that_has_evicted_the_fork_is_refused`.

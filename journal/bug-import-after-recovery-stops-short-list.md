@@ -1,6 +1,6 @@
-# After a recovery, the import of a valid receipt stops a client with one node
+# After a recovery, the import of a valid receipt stopped a client with one node
 
-Found by a model that tested the fixes of imports. A fix caused it, and no release had it. **This bug is open.** It refuses payments, and gives no wrong answer.
+Found by a model that tested the fixes of imports. A fix caused it, and no release had it. It refused payments, and gave no wrong answer.
 
 ## How it showed
 
@@ -11,18 +11,34 @@ A client that reached one node then paid nothing more. A full node list was refu
 ## Cause
 
 An import lists the block of the file's last transfer as unchecked, although the file may have read it from the log.
-[A listed block that a known recovery may have abandoned](bug-lost-import-below-current-one.md) needs its timestamp from f + 1 members, and the entry does not say where the block came from.
+[A listed block that a known recovery may have abandoned](bug-lost-import-below-current-one.md) needed its timestamp from f + 1 members, and the entry did not say where the block came from.
+
+## Fix
+
+Each entry names a branch whose log has its block. Its check is mandatory only if the log ends that branch below the block, or no longer lists it.
+
+| The block is that of | Branch | Why |
+|---|---|---|
+| An archive | The archive's | Its blocks certify it. This also replaces the branch of an existing entry. |
+| A receipt | The file's | The import refuses a receipt that an earlier recovery may have abandoned. |
+| The previous last transfer | The file's | Without the import, the comparison applies the same rule to it. |
+
+An entry moves to a later branch only if that keeps its height. So an archive that shows the file a recovery [exempts no lost block](bug-archive-makes-lost-import-optional.md), and the id of a valid one is not evicted.
 
 ## Options
-
-None was built. Each relaxes the check that keeps a lost payment from being acknowledged, and the last such change had [reopened that bug](bug-archive-makes-lost-import-optional.md).
 
 | Option | Verdict |
 |---|---|
 | Undo the mandatory check | The wrong answer is worse than this refusal. |
 | List no transfer below a cursor that has a timestamp | It does not cover an archive of one valid block. |
-| Store each entry's branch, where it is known | It looks sound, and changes the state file. |
+| Move entries only when the file changes its branch | The model test refused a valid file after an archive with 16 recoveries below the cursor. |
+
+## Cost
+
+Eight bytes for each entry.
 
 ## Test
 
-`known_issue_client_that_reaches_one_node_pays_after_a_move_and_an_import` is expected to fail. It passes without the import.
+`client_that_reaches_one_node_pays_after_a_move_and_an_import`, on real processes.
+`crates/morrow-payments/src/record/tests/branches.rs` runs the real import and comparison against a model of the network, with honest nodes and certified recoveries.
+Its 300 random sequences missed the earlier wrong answer when that was put back, so a second test enumerates every order of three imports, and finds it.

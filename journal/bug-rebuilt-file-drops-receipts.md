@@ -9,19 +9,21 @@ Only a gateway marks a file as one that [stores receipts](bug-gateway-receipt-lo
 
 ## Fix
 
-An empty file that is adopted stores receipts until it first reaches the end of the log, whichever commands read the log or archives into it. A gateway's own setting replaces that.
+Every command stores the receipt of a transfer in the log or an archive whose id the file lacks. Another copy has paid it, which may have been a gateway's.
+That also covers a backup from before the gateway's first start. A gateway with `--no-stored-receipts` disables it for its file.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
 | Mark an adopted file permanently | Every later row of `submit --file` would take eight times the space. |
+| Mark an adopted file until it reaches the end of the log | The first fix. It missed the restored backup, which is not adopted. |
 | Let the gateway fetch the missing receipts | Those from archives are gone by then. |
 
 ## Cost
 
-A rebuild takes about 1 KB for each earlier payment, also for a key without a gateway. A backup from before the gateway's first start has no mark either, so the gateway must be the first to use it.
+Each payment of another copy takes about 1 KB, also for a key without a gateway. An attempt that a backup already holds counts as the file's own, so it gets no receipt unless a gateway has marked the file.
 
 ## Test
 
-`rebuilt_file_stores_the_receipts_of_the_earlier_payments`. `known_issue_backup_from_before_the_first_gateway_stores_its_receipts` is expected to fail.
+`rebuilt_file_stores_the_receipts_of_the_earlier_payments` and `backup_from_before_the_first_gateway_stores_its_receipts`.
