@@ -55,6 +55,7 @@ class VirtualCall:
 class UnverifiedSubmission:
     message = bytes(170)
     result: Any = None
+    header = None
     last_failure = Unknown(UnknownCause.NO_ANSWER)
 
     def get_concurrency(self) -> int:
