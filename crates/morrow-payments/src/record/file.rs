@@ -4,6 +4,7 @@
 //! would apply the log that a kill leaves to any file that replaces this one. So the header says
 //! whether the file is open, and the lock file has a length of 1 while the header is known to say so.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
 use std::io::Read;
 use std::ops::Range;
@@ -45,6 +46,7 @@ const MAX_WAL_PAGES: u32 = 32_768;
 /// A long reader makes the write-ahead log grow. It is truncated to this size afterwards.
 const MAX_IDLE_WAL_BYTES: i64 = 256 << 20;
 const STATEMENT_CACHE_CAPACITY: usize = 64;
+pub(super) const RANDOM_SUFFIX_LENGTH: usize = 6;
 
 pub struct RecordFile {
     connection: Connection,
@@ -64,14 +66,19 @@ impl Drop for SyncOnDrop {
     }
 }
 
-/// Builds a database beside `path`, to be renamed to it. `fill` adds to its empty tables.
+/// Builds a database beside `path`, to be renamed to it. Its name is `prefix` and
+/// [`RANDOM_SUFFIX_LENGTH`] letters or digits. `fill` adds to its empty tables.
 pub(super) fn build_database(
     path: &Path,
+    prefix: &OsStr,
     summary: &Summary,
     fill: impl FnOnce(&Connection) -> Result<()>,
 ) -> Result<NamedTempFile> {
     // A temporary file has mode 0600, and SQLite gives its other files the mode of the database.
-    let file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
+    let file = tempfile::Builder::new()
+        .prefix(prefix)
+        .rand_bytes(RANDOM_SUFFIX_LENGTH)
+        .tempfile_in(std::path::absolute(path)?.with_file_name(""))?;
     let mut connection = connect(file.path())?;
     let transaction = connection.transaction()?;
     create_tables(&transaction, summary)?;
@@ -90,7 +97,7 @@ pub(super) fn create_tables(connection: &Connection, summary: &Summary) -> Resul
 
 /// Creates an empty record. Fails if `path` exists.
 pub(super) fn create_database(path: &Path, summary: &Summary) -> Result<()> {
-    let file = build_database(path, summary, |_| Ok(()))?;
+    let file = build_database(path, OsStr::new(".tmp"), summary, |_| Ok(()))?;
     file.persist_noclobber(path).map_err(|cause| cause.error)?;
     sync_parent_directory(path)
 }
@@ -239,6 +246,9 @@ fn prepare_file(path: &Path, lock: &File, account: &Account, is_adopted: bool) -
         remove_journal(path, "-journal", 0..MAX_MODE_JOURNAL_BYTES)?;
     }
     clear_lock_file(lock)?;
+    if let Err(error) = migration::remove_temporary_files(path) {
+        tracing::warn!(%error, "cannot remove the temporary copies of {}", path.display());
+    }
     if !is_database {
         return migration::migrate_json_lines(path, account, is_adopted);
     }

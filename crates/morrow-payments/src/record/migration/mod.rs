@@ -5,6 +5,8 @@ mod format_3;
 mod format_4;
 mod json_lines;
 
+use std::ffi::OsString;
+use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
@@ -12,7 +14,7 @@ pub use format_3::migrate_format_3;
 pub use format_4::migrate_format_4;
 pub use json_lines::{copy_pending_files, migrate_json_lines};
 
-use super::file::{build_database, sync_parent_directory};
+use super::file::{RANDOM_SUFFIX_LENGTH, build_database, sync_parent_directory};
 use super::index::Index;
 use super::summary::Summary;
 use super::{Entry, Tables};
@@ -20,12 +22,13 @@ use crate::account::Account;
 
 /// Atomically replaces the file at `path` with the entries that `copy` adds. After an error it is
 /// unchanged. `copy` returns the numbers of the networks that the old file has used, the latest last.
-fn replace_file(
+pub(super) fn replace_file(
     path: &Path,
     account: &Account,
     copy: impl FnOnce(&mut Tables) -> Result<Vec<u32>>,
 ) -> Result<()> {
-    let database = build_database(path, &Summary::new(account.sender), |connection| {
+    let (prefix, summary) = (format_temporary_prefix(path), Summary::new(account.sender));
+    let database = build_database(path, &prefix, &summary, |connection| {
         let mut index = Index::without_cache_limit();
         let mut tables = Tables::open(connection, account, &mut index)?;
         let opened_number = tables.network_number;
@@ -38,6 +41,31 @@ fn replace_file(
     database.persist(path).map_err(|cause| cause.error)?;
     tracing::info!("migrated {} to the current format", path.display());
     sync_parent_directory(path)
+}
+
+/// Names the state file, so that its lock covers each file with this prefix.
+fn format_temporary_prefix(path: &Path) -> OsString {
+    let name = path.file_name().unwrap_or_default();
+    OsString::from_iter([".".as_ref(), name, ".conversion-".as_ref()])
+}
+
+/// Removes the databases and journals that a killed [`replace_file`] has left. No payment has used
+/// them, because the rename comes first. The caller must hold the lock of `path` exclusively.
+pub fn remove_temporary_files(path: &Path) -> std::io::Result<()> {
+    let prefix = format_temporary_prefix(path);
+    for entry in fs::read_dir(path.with_file_name(""))? {
+        let name = entry?.file_name();
+        if let Some(suffix) = name
+            .as_encoded_bytes()
+            .strip_prefix(prefix.as_encoded_bytes())
+            && let suffix = suffix.strip_suffix(b"-journal").unwrap_or(suffix)
+            && suffix.len() == RANDOM_SUFFIX_LENGTH
+            && suffix.iter().all(u8::is_ascii_alphanumeric)
+        {
+            fs::remove_file(path.with_file_name(name))?;
+        }
+    }
+    Ok(())
 }
 
 /// Passes each entry to `visit`, which may replace it.

@@ -393,6 +393,39 @@ async fn format_3_keeps_its_payments_attempts_and_receipts() {
 }
 
 #[test]
+fn next_run_removes_only_its_own_files_of_a_killed_conversion() {
+    let fixture = Fixture::load(3);
+    let account = Account::new(&fixture.key, &fixture.network);
+    let other_path = fixture.path.with_added_extension("copy");
+    let list_paths = || {
+        let entries = fs::read_dir(fixture.directory.path()).unwrap();
+        Vec::from_iter(entries.map(|it| it.unwrap().path()))
+    };
+    let [own_paths, other_paths] = [&fixture.path, &other_path].map(|path| {
+        let (old_paths, mut paths) = (list_paths(), Vec::new());
+        let result = migration::replace_file(path, &account, |_| {
+            paths = list_paths();
+            anyhow::bail!("the conversion is killed here")
+        });
+        paths.retain(|it| !old_paths.contains(it));
+        assert!(result.is_err() && paths.len() == 2, "{paths:?}");
+        paths.iter().for_each(|it| fs::write(it, "part").unwrap());
+        paths
+    });
+    let holder = fs::File::create(fixture.path.with_added_extension("lock")).unwrap();
+    holder.lock_shared().unwrap();
+    fixture.assert_refused("an older release");
+    assert!(own_paths.iter().all(|it| it.exists()));
+    drop(holder);
+    assert_eq!(
+        fixture.run_transaction(|it| it.get_paid_count().unwrap()),
+        5
+    );
+    assert!(!own_paths.iter().any(|it| it.exists()), "{own_paths:?}");
+    assert!(other_paths.iter().all(|it| it.exists()));
+}
+
+#[test]
 fn inconsistent_or_open_format_3_is_refused_and_kept() {
     let fixture = Fixture::load(3);
     let holder = fs::File::create(fixture.path.with_added_extension("lock")).unwrap();
