@@ -11,6 +11,7 @@ Reading the log and paying each had the whole timeout.
 ## Fix
 
 The longest stall while the log is read counts toward the timeout of the first payments. Counting all of that time would fail every command after a long catch-up.
+For a single payment, [a later fix](bug-slow-log-read-exceeds-timeout.md) does count all of it.
 
 ## Cost
 

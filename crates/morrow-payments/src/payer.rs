@@ -101,6 +101,12 @@ impl Payer {
         }
     }
 
+    /// Starts one timeout that reading the log, checking and paying share, for a command with one
+    /// order. The record keeps the blocks that were read, so a later payer continues after them.
+    pub fn start_shared_timeout(&mut self) {
+        self.log.timeout_started_at = Some(Instant::now());
+    }
+
     /// Returns the configured timeout, or else the default of the latest verified epoch.
     pub fn get_timeout(&self) -> Duration {
         self.log.get_timeout()
@@ -121,7 +127,7 @@ impl Payer {
     }
 
     /// Returns the status of each order that needs no sending, and sends nothing. Unless the record
-    /// shows all of them to be paid, it first reads the log, however long that takes. If that fails,
+    /// shows all of them to be paid, it first calls [`Self::read_log`]. If that fails,
     /// the remaining orders of this and of later calls have an unknown result. Only this call refuses
     /// a spreadsheet's reference for its notation, so check a whole file before paying any of it.
     /// An order with an unknown result is unchecked.
@@ -149,7 +155,8 @@ impl Payer {
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
         let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
         let stall = Duration::from_millis(self.stall_ms.load(Ordering::Relaxed));
-        run.pay_orders(Instant::now() - stall.min(self.get_timeout()))
+        let started_at = Instant::now() - stall.min(self.get_timeout());
+        run.pay_orders(self.log.timeout_started_at.unwrap_or(started_at))
             .await?;
         self.stall_ms.store(0, Ordering::Relaxed);
         self.raise_paid_height(&run);
@@ -228,8 +235,14 @@ impl Payer {
             .then_some(head.header)
     }
 
-    /// Reads the log up to the latest block.
+    /// Reads the log up to the latest block. Without [`Self::start_shared_timeout`], only a stall
+    /// can time out.
     pub async fn read_log(&self) -> Result<()> {
+        if let Some(started_at) = self.log.timeout_started_at {
+            let wait = self.log.wait_for_progress(|it| it.head.is_some());
+            let result = self.log.run_with_timeout(started_at, wait).await;
+            return result.ok_or_else(|| self.log.describe_failure())?.map(drop);
+        }
         let stall = (self.log)
             .wait_while_advancing(self.get_timeout(), |it| it.head.is_some())
             .await?;

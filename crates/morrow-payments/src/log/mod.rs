@@ -72,6 +72,8 @@ pub struct LogReader {
     pub record: Record,
     /// `None` selects the default of the latest verified epoch.
     timeout: Option<Duration>,
+    /// The start of one timeout for all waits. With `None`, each wait has its own.
+    pub timeout_started_at: Option<Instant>,
     /// Whether the follower stores the receipts that it finds.
     stores_receipts: bool,
     quorum_reader: QuorumReader,
@@ -93,6 +95,7 @@ impl LogReader {
             client,
             record,
             timeout,
+            timeout_started_at: None,
             stores_receipts,
             comparison: Mutex::default(),
             follower: OnceLock::new(),
@@ -107,6 +110,12 @@ impl LogReader {
             };
             SubmitterConfig::new(&network).timeout
         })
+    }
+
+    /// Returns the end of a wait of at most `max_wait` that starts now.
+    fn compute_deadline(&self, max_wait: Duration) -> Instant {
+        let (now, timeout) = (Instant::now(), self.get_timeout());
+        (self.timeout_started_at.unwrap_or(now) + timeout).min(now + max_wait)
     }
 
     /// Returns `None` once the timeout has passed since `started_at`. A new epoch can extend it.
@@ -168,11 +177,10 @@ impl LogReader {
 
     /// The outer error is a refusal of the record. If `is_required`, it retries until the timeout.
     async fn compare_record(&self, is_required: bool) -> Result<Result<(), UncomparedRecord>> {
-        let deadline = Instant::now()
-            + match is_required {
-                true => self.get_timeout(),
-                false => self.get_timeout().min(MAX_COMPARISON_WAIT),
-            };
+        let deadline = self.compute_deadline(match is_required {
+            true => self.get_timeout(),
+            false => MAX_COMPARISON_WAIT,
+        });
         let mut reason = "too few nodes have answered in time".to_owned();
         let search = || search_for_lost_blocks(&self.client, &self.record);
         while let Ok(result) = timeout_at(deadline, search()).await {
@@ -239,7 +247,7 @@ impl LogReader {
 
     /// Waits until the record has every payment that had a receipt at the time of this call.
     pub async fn wait_until_fresh(&self) -> Result<()> {
-        let deadline = Instant::now() + self.get_timeout().min(MAX_FRESHNESS_WAIT);
+        let deadline = self.compute_deadline(MAX_FRESHNESS_WAIT);
         let mut bounds = self.quorum_reader.join_next_read();
         let mut is_open = true;
         loop {

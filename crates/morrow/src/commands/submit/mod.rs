@@ -152,7 +152,11 @@ impl Arguments {
                 None => StoredReceipts::Own,
             },
         };
-        let payer = Payer::new(client.clone(), record, config);
+        let mut payer = Payer::new(client.clone(), record, config);
+        // A file can take far longer than one timeout on a healthy network.
+        if self.file.is_none() {
+            payer.start_shared_timeout();
+        }
         // A command that fails may still have paid.
         let result = pay(&payer).await;
         if let Err(error) = payer.read_past_payments().await {

@@ -35,6 +35,27 @@ fn block_that_takes_longer_than_a_round_of_downloads_is_read() {
 }
 
 #[test]
+fn slow_read_of_the_log_ends_at_the_timeout_and_resumes_in_the_next_run() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // Each of these 30 groups takes a second on the link.
+    for _ in 0..30 {
+        runtime.block_on(network.submit_transfers(16, 4096));
+    }
+    let proxies = Arc::new(Proxies::default());
+    proxies.bytes_per_second.store(16 * 4096, Ordering::Relaxed);
+    let command = format!(
+        "{} --timeout 10 --node http://{}",
+        account.format_single("r1", 1),
+        proxies.start_proxy(network.get_address(0, 1))
+    );
+    assert_failure(&network.run_client(&command), 1, "is unknown");
+    assert!((0..20).any(|_| network.run_client(&command).status.success()));
+    account.assert_paid(&network, [1]);
+}
+
+#[test]
 fn state_file_that_has_read_lost_blocks_is_refused() {
     let mut network = start_with_backups(&[]);
     let [behind, ahead] = ["behind", "ahead"].map(|name| Account::generate(&network, name));
