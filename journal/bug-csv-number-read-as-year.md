@@ -19,9 +19,9 @@ Taking every number of three or four digits as a year would refuse ordinary seri
 
 Models that tested the first version found false refusals: `SEPA-1001` counted as a month by its prefix, `4711.01` lost its zero and so matched `4711.10`, and each length of a fraction of a second was a notation.
 
-Of 2,020 rewritings by LibreOffice and Gnumeric, 452 were paid twice before the fix, 176 after its first version, and 14 now.
-**Those are open:** a leading number above 65,535 that overflows within its notation (`88591-05-08` as `23055-05-08`), an hour of three digits (`006AM`), and a swapped date with a year of one digit (`4/10/1` as `10/04/01`).
-No further pattern was tried.
+Of 2,020 rewritings by LibreOffice and Gnumeric, 452 were paid twice before the fix, 176 after its first version, and 14 after this one.
+Those were a leading number above 65,535 that overflows within its notation (`88591-05-08` as `23055-05-08`), an hour of three digits (`006AM`), and a swapped date with a year of one digit (`4/10/1` as `10/04/01`).
+[A later fix](bug-csv-value-changes-within-notation.md) refuses these forms.
 
 ## Cost
 
@@ -30,4 +30,3 @@ With equal receiver, amount and currency, `SEP-11` and `SEP-4711` need `--allow-
 ## Test
 
 `rewriting_is_refused_in_both_directions_and_after_a_restore`. `ordinary_references_are_paid_in_one_file_or_in_several` has the series.
-`known_issue_rare_rewritings_of_libreoffice_are_refused` is expected to fail.

@@ -9,7 +9,8 @@ use crate::notation::Notation;
 use crate::payment::truncate_digest;
 use crate::record::{CompetingAttempt, Entry, KeyPrefix, Settlement, Tables};
 use crate::similarity::{
-    Similarity, UNNAMED_KEY, confirm_match, format_similarity_key, swap_day_and_month,
+    Similarity, UNNAMED_KEY, confirm_match, create_swap_search, format_similarity_key,
+    swap_day_and_month,
 };
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{Order, Origin, Reference};
@@ -341,7 +342,11 @@ fn find_similar_payment(tables: &mut Tables, order: &Order) -> Result<Option<Ref
 }
 
 /// Searches for an equal payment with the normalized reference `text`.
-fn find_rewriting(tables: &mut Tables, fingerprint: i64, text: &str) -> Result<Option<Refusal>> {
+pub fn find_rewriting(
+    tables: &mut Tables,
+    fingerprint: i64,
+    text: &str,
+) -> Result<Option<Refusal>> {
     let entry = tables.get_entry(&tables.account.tag_key.derive_tag(text))?;
     let entry = entry.filter(|entry| entry.fingerprint.is_none_or(|it| it == fingerprint));
     Ok(entry.map(|it| Refusal::Similar(it.reference.or_else(|| Some(Reference(text.into()))))))
@@ -355,6 +360,11 @@ fn find_other_locale(tables: &mut Tables, order: &Order) -> Result<Option<Refusa
     );
     if let Some(entry) = find_other_notation(tables, fingerprint, &text)? {
         return Ok(Some(Refusal::OtherNotation(entry.reference)));
+    }
+    if let Some((key, is_swapped)) = create_swap_search(&order.reference)
+        && let Some(entry) = find_equal_payment(tables, fingerprint, &key, is_swapped)?
+    {
+        return Ok(Some(Refusal::Similar(entry.reference)));
     }
     let mut dates = swap_day_and_month(&text).into_iter();
     dates

@@ -83,7 +83,7 @@ fn find_script(spelling: &str) -> usize {
         .unwrap_or(0)
 }
 
-fn remove_diacritics(normalized: &str) -> String {
+pub fn remove_diacritics(normalized: &str) -> String {
     let fold = |character| match character {
         '\u{300}'..='\u{36f}' => None,
         'ł' => Some('l'),

@@ -15,10 +15,12 @@
 
 mod account;
 mod decision;
+mod displayed_values;
 mod encoding;
 mod id;
 mod log;
 mod notation;
+mod originals;
 mod payer;
 mod payment;
 mod record;

@@ -120,10 +120,12 @@ fn classify_text(text: &str) -> Option<Kind> {
     {
         return Some(Kind::Month);
     }
-    // A spreadsheet takes any number of up to six digits beside the name of a month as its year.
-    if get_regex!(r"^([0-9]{1,2}[-/. ]*)?\p{L}+[-/. ]*[0-9]{3,6}$|^[0-9]{3,6}[-/. ]*\p{L}+$")
-        .is_match(text)
-        && has_month_name(text)
+    // Beside only the name of a month, a spreadsheet takes numbers of any size and padding.
+    if has_month_name(text)
+        && iter_words(text)
+            .filter(|it| !matches!(*it, "am" | "pm"))
+            .count()
+            == 1
     {
         return Some(Kind::Month);
     }
@@ -156,7 +158,8 @@ fn classify_text(text: &str) -> Option<Kind> {
         )
         .is_match(text)
     };
-    (word_count == 1 && (may_be_date || may_be_amount())).then_some(Kind::Word)
+    let may_be_time = || get_regex!(r"[0-9][^\p{L}]*[ap]m$").is_match(text);
+    (word_count == 1 && (may_be_date || may_be_amount() || may_be_time())).then_some(Kind::Word)
 }
 
 fn format_notation_key(text: &str) -> String {

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::decision::find_state;
 use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height, record_branch};
+use crate::originals::UnnamedTags;
 use crate::run::{Pass, Run};
 use crate::submissions::Submissions;
 use crate::{Order, Record, Reference, ReferenceState, Refusal, Settlement};
@@ -75,6 +76,7 @@ pub struct Payer {
     stall_ms: AtomicU64,
     /// The highest block in which this payer has paid.
     paid_height: AtomicU64,
+    unnamed_tags: Arc<tokio::sync::Mutex<UnnamedTags>>,
     fetch_permits: Semaphore,
     verifier: Mutex<ReceiptVerifier>,
 }
@@ -90,6 +92,7 @@ impl Payer {
             catch_up: OnceCell::new(),
             stall_ms: AtomicU64::new(0),
             paid_height: AtomicU64::new(0),
+            unnamed_tags: Arc::default(),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             verifier: Mutex::new(client.create_receipt_verifier()),
             log: LogReader::new(
@@ -139,7 +142,10 @@ impl Payer {
         if run.has_open_orders() {
             let read_log = async || self.read_log().await.map_err(|error| format!("{error:#}"));
             match self.catch_up.get_or_init(read_log).await {
-                Ok(()) => run.decide_orders(Pass::Check).await?,
+                Ok(()) => {
+                    run.decide_orders(Pass::Check).await?;
+                    run.check_originals(&self.unnamed_tags).await?;
+                }
                 Err(message) => {
                     run.decide_orders(Pass::Offline).await?;
                     run.report_log_failure(message);

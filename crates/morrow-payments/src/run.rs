@@ -8,14 +8,17 @@ use anyhow::{Context, Result, bail};
 use morrow_client::{Outcome, UnknownCause};
 use morrow_types::{IdAge, Receipt, Transfer, TransferId};
 use rayon::prelude::*;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::Instant;
 
-use crate::decision::{Attempt, Decision, check_order, decide_order, start_attempt};
+use crate::decision::{
+    Attempt, Decision, check_order, decide_order, find_rewriting, start_attempt,
+};
 use crate::log::{LogReader, Progress, UncomparedRecord};
+use crate::originals::UnnamedTags;
 use crate::record::Tables;
 use crate::submissions::Submissions;
-use crate::{Order, PaymentStatus, Refusal};
+use crate::{Order, Origin, PaymentStatus, Refusal};
 
 /// How often one call sends an order before it reports an unknown result.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -198,6 +201,53 @@ impl<'a> Run<'a> {
             self.finish_open_orders(&obstacle.to_string());
         }
         Ok(conflicts)
+    }
+
+    /// Refuses each new row whose reference is that of an equal payment from the log, without its
+    /// quotes or accents.
+    pub async fn check_originals(&mut self, unnamed_tags: &Arc<Mutex<UnnamedTags>>) -> Result<()> {
+        let indexes = self.list_open_indexes().into_iter().filter(|index| {
+            let order = &self.orders[*index];
+            order.origin == Origin::Spreadsheet
+                && !order.is_repeat_allowed
+                && !self.attempts.contains_key(index)
+        });
+        let (indexes, record) = (Arc::<[usize]>::from_iter(indexes), &self.log.record);
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let (mut tags, mut has_next_page) = (unnamed_tags.clone().lock_owned().await, true);
+        while has_next_page {
+            let (orders, indexes) = (self.orders.clone(), indexes.clone());
+            let job = record.execute(move |tables| {
+                Ok((
+                    tags.load_page(tables, indexes.iter().map(|it| &orders[*it]))?,
+                    tags,
+                ))
+            });
+            (has_next_page, tags) = job.await?;
+        }
+        let (orders, account) = (self.orders.clone(), record.account.clone());
+        let list_matches = move |&index: &usize| {
+            let originals = tags.list_matches(&account.tag_key, &orders[index]);
+            originals.into_iter().map(move |original| (index, original))
+        };
+        let search = move || indexes.par_iter().flat_map_iter(list_matches).collect();
+        let matches: Vec<_> = tokio::task::spawn_blocking(search).await?;
+        // The jobs start together, and so share their commits.
+        let jobs = Vec::from_iter(matches.into_iter().map(|(index, original)| {
+            let fingerprint = self.orders[index].payment.compute_fingerprint();
+            (
+                index,
+                record.execute(move |it| find_rewriting(it, fingerprint, &original)),
+            )
+        }));
+        for (index, job) in jobs {
+            if let Some(refusal) = job.await? {
+                self.statuses[index] = Some(PaymentStatus::Refused(refusal));
+            }
+        }
+        Ok(())
     }
 
     pub fn has_open_orders(&self) -> bool {
@@ -446,7 +496,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::{Origin, Payment, Record};
+    use crate::{Payment, Record};
 
     #[tokio::test]
     async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {

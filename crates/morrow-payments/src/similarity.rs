@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
+use crate::displayed_values::list_displayed_values;
 use crate::encoding::{list_decodings, list_encoding_keys};
 use crate::notation::{Kind, Notation, iter_numbers};
 use crate::reference::normalize_text;
@@ -179,6 +180,18 @@ pub fn swap_day_and_month(text: &str) -> Vec<String> {
     }
 }
 
+/// Returns the stored key of the dates with the fields of `reference`, and a test for whether one of
+/// them has its day and month exchanged, however its fields are padded.
+pub fn create_swap_search(reference: &Reference) -> Option<(String, impl Fn(&Reference) -> bool)> {
+    let date = Date::from_fields(&reference.normalize())?;
+    let may_be_swapped =
+        date.format.starts_with('N') && matches!(*date.written_fields, [1..=12, 1..=12, ..]);
+    let key = may_be_swapped.then(|| format_date_key(&date.fields))?;
+    Some((key, move |earlier: &Reference| {
+        Date::from_fields(&earlier.normalize()).is_some_and(|it| date.has_swapped_fields(&it))
+    }))
+}
+
 fn find_boolean_number(normalized: &str) -> Option<&'static str> {
     static NUMBERS: LazyLock<BTreeMap<String, &str>> = LazyLock::new(|| {
         let list_names = |(number, names): (_, &'static str)| {
@@ -197,6 +210,7 @@ fn parse_decimal(text: &str) -> Option<f64> {
 
 fn list_rewritings(spelling: &str, normalized: &str) -> Vec<String> {
     let mut rewritings = list_decodings(spelling);
+    rewritings.extend(list_displayed_values(normalized));
     let unquoted = normalized.trim_matches(['#', '=', '\'', '"', '+', ' ']);
     if unquoted != normalized {
         rewritings.push(normalize_text(unquoted));
@@ -283,10 +297,16 @@ impl Date {
 
     /// A field above 12 is the day wherever it stands, so `31/1/2027` and `1/31/2027` are one date.
     fn is_same_in_other_order(&self, other: &Self) -> bool {
+        matches!(
+            *self.written_fields,
+            [13..=31, 1..=12, ..] | [1..=12, 13..=31, ..]
+        ) && self.has_swapped_fields(other)
+    }
+
+    fn has_swapped_fields(&self, other: &Self) -> bool {
         match (&*self.written_fields, &*other.written_fields) {
             (&[first, second, ref rest @ ..], [other_first, other_second, other_rest @ ..]) => {
                 (&second, &first, rest) == (other_first, other_second, other_rest)
-                    && matches!((first, second), (13..=31, 1..=12) | (1..=12, 13..=31))
                     && get_regex!(r"^N([-/]|\. ?)N").is_match(&self.format)
             }
             _ => false,

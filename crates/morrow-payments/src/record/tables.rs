@@ -148,7 +148,16 @@ impl<'a> Tables<'a> {
 
     /// Iterates over the entries that are indexed under `prefix`. The caller must stop at an error.
     pub fn iter_entries(&mut self, prefix: KeyPrefix) -> impl Iterator<Item = Result<Entry>> {
-        let mut next_key = prefix.to_key(0);
+        self.iter_entries_from(prefix, 0)
+    }
+
+    /// Like [`Self::iter_entries`], in ascending order from `first_row_id`.
+    pub fn iter_entries_from(
+        &mut self,
+        prefix: KeyPrefix,
+        first_row_id: u64,
+    ) -> impl Iterator<Item = Result<Entry>> {
+        let mut next_key = prefix.to_key(first_row_id);
         std::iter::from_fn(
             move || match self.index.find_next(self.connection, &next_key) {
                 Ok(Some((key, row_id))) if key == prefix.to_key(row_id) => {

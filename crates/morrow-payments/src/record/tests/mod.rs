@@ -166,10 +166,24 @@ fn pay_order(tables: &mut Tables, order: &Order) -> Receipt {
 fn describe_decision(tables: &mut Tables, order: &Order) -> String {
     match decision::check_order(tables, order).unwrap() {
         Decision::Paid(_) => "paid".to_owned(),
-        Decision::New(_) => "new".to_owned(),
+        Decision::New(_) => {
+            find_original(tables, order).map_or("new".to_owned(), |it| it.to_string())
+        }
         Decision::Send(_) => "sent".to_owned(),
         Decision::Refused { refusal, .. } => refusal.to_string(),
     }
+}
+
+/// Repeats the steps of `Run::check_originals` in one transaction.
+fn find_original(tables: &mut Tables, order: &Order) -> Option<Refusal> {
+    if order.origin != Origin::Spreadsheet || order.is_repeat_allowed {
+        return None;
+    }
+    let mut tags = crate::originals::UnnamedTags::default();
+    while tags.load_page(tables, std::iter::once(order)).unwrap() {}
+    let fingerprint = order.payment.compute_fingerprint();
+    let originals = tags.list_matches(&tables.account.tag_key, order);
+    (originals.iter()).find_map(|it| decision::find_rewriting(tables, fingerprint, it).unwrap())
 }
 
 async fn decide_order(record: &Record, order: &Order) -> Decision {

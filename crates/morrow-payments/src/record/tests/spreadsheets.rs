@@ -52,8 +52,35 @@ CHF 1000|CHF 1'000.00
 Mensilità|MensilitÃ
 Müller-1|M√ºller-1|MĂĽller-1|MÃƒÂ¼ller-1|M¸ller-1|M?ller-1|Muller-1|M眉ller-1
 Łódź-1|Lódz-1
+INV-1001|'INV-1001|'INV-1001'|\"INV-1001\"|=\"INV-1001\"|#INV-1001|+INV-1001|=INV-1001
 Счет-3|РЎС‡РµС‚-3|Ñ÷åò-3|????-3
 发票-1|鍙戠エ-1";
+
+/// The same for values that overflow, are rounded or have unusual padding.
+const RARE_REWRITINGS: &str = "\
+88591-05-08|23055-05-08
+78954-09-5|13418-09-05
+20271-11-9|20271-11-09
+006AM|06:00:00|06:00:00 AM
+4/10/1|10/04/01
+06/12/0|12/06/00
+012-SEP-09|09/09/12
+Sept/8/2503|09/08/03
+71496:08:0005|5960:08:05
+0:2002:12|33:22:12
+0:0:1 AM|12:00:01 AM
+2012:31.6|32:31.60
+25:01.217|25:01.22
+11:4:005.19|11:04:05.19|11:04:05.190
+-79475:0012:011|-79475:12:11
+10:0011.635|10:11.63|10:11.64
+JAN 0002 10AM|2002/01/01 10:00:00
+00.003e-2|3.00E-02
+4 012/23|4 1/2
+46 7/6|47 1/6
+34721.005%|34721.01%|34721005.00%
+$06.2726821|$6.27
+59.5e-2|5.95E-01";
 
 /// Each line has the references of payments with one receiver, amount and currency.
 const SERIES: &str = "\
@@ -67,6 +94,12 @@ SEP-11|SEP-99|SEP-100|SEP-111|SEP-4712|SEP-4812
 01/27/4711|01/27/4712|01/27/4811
 1/99|1/100|1/199|1/200
 10:13|13:10
+2027:59|2027:60|2027:61|2028:00|2028:01
+65535-05-08|65536-05-08|65537-05-08|88591-05-08|88591-08-05|100000-05-08|165536-05-08
+JAN-2027-0099|JAN-2027-0100|FEB-2027-0001|FEB-2027-0100
+1001|PM-1001|AM-1002|INV-1003-PM
+5.121%|5.122%|5.25%
+4711 1/12|4711 2/12|4711 6/12|4711 12/12|4712 1/12
 4711.01|4711.10
 2027.001|2027.100
 100234|SEPA-1001|SETTLE-1001|MARKET-1002|SEPA-47110
@@ -100,8 +133,17 @@ fn run_on_empty_record<T>(fixture: &Fixture, check: impl FnOnce(&mut Tables) -> 
 
 #[test]
 fn rewriting_is_refused_in_both_directions_and_after_a_restore() {
+    assert_rewritings_refused(REWRITINGS);
+}
+
+#[test]
+fn rare_rewritings_of_libreoffice_are_refused() {
+    assert_rewritings_refused(RARE_REWRITINGS);
+}
+
+fn assert_rewritings_refused(lines: &str) {
     let (fixture, mut paid_twice) = (Fixture::load(4), Vec::new());
-    for (original, texts) in REWRITINGS.lines().map(|line| line.split_once('|').unwrap()) {
+    for (original, texts) in lines.lines().map(|line| line.split_once('|').unwrap()) {
         for pair in texts
             .split('|')
             .flat_map(|text| [[original, text], [text, original]])
@@ -242,37 +284,68 @@ fn known_issue_rewriting_that_looks_like_a_new_reference_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_reference_without_its_accents_is_refused_after_a_restore() {
+fn reference_without_its_accents_is_refused_after_a_restore() {
+    for [paid, new] in [
+        ["Müller-1001", "Muller-1001"],
+        ["Mu\u{308}ller-1001", "MULLER-1001"],
+        ["Łódź-1001", "Lodz-1001"],
+        ["Jiří Dvořák 1001", "Jiri Dvorak 1001"],
+        [
+            "Facture Société Générale 1001",
+            "Facture Societe Generale 1001",
+        ],
+        [
+            "Rückzahlung Müller und Söhne 1001",
+            "Ruckzahlung Muller und Sohne 1001",
+        ],
+        ["Yılmaz-1001", "Yilmaz-1001"],
+        ["İzmir-1001", "Izmir-1001"],
+    ] {
+        let [same, next] = describe_after_restore(paid, 0, [new, &new.replace("1001", "1002")]);
+        assert!(same.contains("--allow-repeat"), "{new} is {same}");
+        assert_eq!(next, "new");
+    }
+}
+
+#[test]
+fn original_is_found_after_more_than_one_page_of_equal_payments() {
+    let [decision] = describe_after_restore("Müller-1001", 4200, ["Muller-1001"]);
+    assert!(decision.contains("müller-1001"), "{decision}");
+}
+
+/// Returns the decisions of a record that knows `paid` and `other_count` equal payments only from the log.
+fn describe_after_restore<const N: usize>(
+    paid: &str,
+    other_count: usize,
+    references: [&str; N],
+) -> [String; N] {
     let fixture = Fixture::load(4);
-    let receipt = run_on_empty_record(&fixture, |it| pay_order(it, &create_row("Müller-1001", 1)));
-    let decision = run_on_empty_record(&fixture, |tables| {
-        tables.settle_transfer(&receipt, false).unwrap();
-        describe_decision(tables, &create_row("Muller-1001", 1))
+    let texts = (0..other_count)
+        .map(|it| format!("OTHER-{it:04}"))
+        .chain([paid.to_owned()]);
+    let receipts = run_on_empty_record(&fixture, |tables| {
+        Vec::from_iter(texts.map(|it| pay_order(tables, &create_row(&it, 1))))
     });
-    assert_ne!(
-        decision, "new",
-        "known issue: the log has only a hash of the reference"
-    );
+    run_on_empty_record(&fixture, |tables| {
+        for receipt in &receipts {
+            tables.settle_transfer(receipt, false).unwrap();
+        }
+        references.map(|it| describe_decision(tables, &create_row(it, 1)))
+    })
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_rare_rewritings_of_libreoffice_are_refused() {
-    let pairs = [
-        ["88591-05-08", "23055-05-08"],
-        ["006AM", "06:00:00"],
-        ["4/10/1", "10/04/01"],
-    ];
-    let decisions = pairs.map(|[paid, new]| {
-        run_on_empty_record(&Fixture::load(4), |tables| {
-            pay_order(tables, &create_row(paid, 1));
-            describe_decision(tables, &create_row(new, 1))
-        })
-    });
-    assert!(
-        decisions.iter().all(|it| it != "new"),
-        "known issue: {decisions:?}"
+fn known_issue_reference_without_many_accents_is_refused_after_a_restore() {
+    let decision = describe_after_restore(
+        "Příliš žluťoučký kůň 1001",
+        0,
+        ["Prilis zlutoucky kun 1001"],
+    );
+    assert_ne!(
+        decision,
+        ["new"],
+        "known issue: the log has only a hash of the reference"
     );
 }
 

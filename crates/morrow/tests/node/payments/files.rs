@@ -106,6 +106,28 @@ fn recurring_payment_needs_no_flag_and_the_flag_allows_one_reference() {
 }
 
 #[test]
+fn reference_without_its_quote_or_accents_is_refused_after_a_restore() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.format_command("reconcile", ""));
+    let backup = account.read_state();
+    let write_rows = |references: [&str; 2]| {
+        let rows = references.map(|reference| format!("{reference},KEY,1,EUR,\n"));
+        account.write_csv(&network, &(HEADER.to_owned() + &rows.concat()))
+    };
+    network.run_json(&write_rows(["'INV-1001", "Müller-1001"]));
+    account.restore_state(&backup);
+    for (rewritten, original) in [("INV-1001", "'inv-1001"), ("Muller-1001", "müller-1001")] {
+        let output = network.run_client(&write_rows(["INV-1002", rewritten]));
+        assert_failure(&output, 1, original);
+    }
+    account.assert_paid(&network, [1; 2]);
+    network.run_json(&write_rows(["INV-1002", "Muller-1002"]));
+    network.run_json(&(write_rows(["INV-1001", "Muller-1002"]) + " --allow-repeat INV-1001"));
+    account.assert_paid(&network, [1; 5]);
+}
+
+#[test]
 fn file_whose_rows_resemble_each_other_is_refused_whole() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
