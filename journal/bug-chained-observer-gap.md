@@ -16,7 +16,7 @@ The error for a missing block names the next stored height in the trailer `morro
 
 ## Cost
 
-A ledger whose only source has just failed to fill a gap stops with an error, even if a later attempt would succeed.
+A ledger whose only source has just failed to fill a gap stops with an error, even if a later attempt would succeed. An [outage](bug-observer-calls-outage-pruning.md) no longer has that effect.
 
 ## Test
 

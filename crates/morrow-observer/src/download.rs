@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
+use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_client::{Connector, FollowConfig, Follower, VerifiedBlock};
 use morrow_types::{Height, get_fault_count};
 use tokio::time::{Instant, sleep, timeout};
@@ -102,16 +103,40 @@ impl Observer {
                     tracing::warn!(first_height, last_height, %error, "blocks are missing; import an archive or add a source that has them");
                 }
             }
-            let retry_at = Instant::now() + GAP_RETRY_INTERVAL;
+            let mut retry_at = Instant::now() + GAP_RETRY_INTERVAL;
             let is_unchanged =
                 || blocks.get_missing() == gaps && matches!(sources.has_changed(), Ok(false));
             if is_unchanged() {
-                self.replica.mark_gaps_unavailable();
+                let mut confirmed_gaps = Vec::new();
+                for gap in &gaps {
+                    if self.is_missing_at_sources(*gap.start()).await {
+                        confirmed_gaps.push(gap.clone());
+                    } else {
+                        retry_at = Instant::now() + PRUNING_PROBE_INTERVAL;
+                    }
+                }
+                self.replica.mark_gaps_unavailable(&confirmed_gaps);
             }
             while is_unchanged() && Instant::now() < retry_at {
                 sleep(RETRY_DELAY).await;
             }
         }
+    }
+
+    /// Returns whether more sources than can be faulty answer that they lack block `height`. A
+    /// failed download does not show that, because an outage fails it too.
+    async fn is_missing_at_sources(&self, height: Height) -> bool {
+        let sources = self.get_sources();
+        let queries = sources
+            .iter()
+            .map(|it| timeout(PROBE_BLOCK_TIMEOUT, it.reports_missing_block(height)));
+        let answers = FuturesUnordered::from_iter(queries);
+        let claims = answers.filter(|answer| ready(*answer == Ok(true)));
+        claims
+            .skip(get_fault_count(sources.len()))
+            .next()
+            .await
+            .is_some()
     }
 
     /// The outer error is fatal. The inner one says why the sources did not provide a block.

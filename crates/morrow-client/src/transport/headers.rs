@@ -159,6 +159,14 @@ impl Connector {
         text.parse().ok().map(Height)
     }
 
+    /// Returns whether this node answers that block `height` is pruned or in a gap.
+    pub async fn reports_missing_block(&self, height: Height) -> bool {
+        read_first_message(self, height).await.is_err_and(|status| {
+            status.code() == tonic::Code::OutOfRange
+                || status.metadata().contains_key(NEXT_HEIGHT_KEY)
+        })
+    }
+
     /// Returns this validator's verified header at `height`, or else at the height that it claims.
     pub async fn fetch_header(
         &self,

@@ -4,6 +4,7 @@
 mod sink;
 mod state;
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -165,10 +166,13 @@ impl Replica {
         (handovers.binary_search_by_key(&epoch, |handover| handover.get_epoch())).is_ok()
     }
 
-    /// Records that no source has the blocks that are missing now. Lookups that depend on them
-    /// then answer `pruned` instead of `busy`.
-    pub fn mark_gaps_unavailable(&self) {
-        *self.state.unavailable_gaps.lock() = self.blocks.get_missing();
+    /// Records that no source has the blocks of `gaps`. Lookups that depend on them then answer
+    /// `pruned` instead of `busy`. An earlier mark stays if its gap is unchanged.
+    pub fn mark_gaps_unavailable(&self, gaps: &[RangeInclusive<morrow_types::Height>]) {
+        let mut missing = self.blocks.get_missing();
+        let mut marked_gaps = self.state.unavailable_gaps.lock();
+        missing.retain(|gap| gaps.contains(gap) || marked_gaps.contains(gap));
+        *marked_gaps = missing;
     }
 
     /// Records a height that the sources have reached. The replica is not ready below it.

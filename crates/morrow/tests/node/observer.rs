@@ -138,6 +138,33 @@ async fn wiped_validator_fills_its_disk_from_an_observer_and_distrusts_its_votes
     assert_eq!(status["offenders"], serde_json::json!([]));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn outage_of_the_sources_is_not_reported_as_pruning() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output(&format!("{OBSERVE} observer --from-height 3 --to-height 4"));
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::KILL);
+    }
+    network.start_observer("");
+    network.wait_for_log(OBSERVER, "blocks are missing");
+    let url = format!("http://{}", network.get_address(OBSERVER, 1));
+    let mut channel = Connector::new(&url, None).unwrap().open_channel();
+    let request = morrow_api::proto::StreamBlocksRequest {
+        from_height: 1,
+        to_height: Some(1),
+    };
+    let error = match channel.stream_blocks(request).await {
+        Ok(response) => response.into_inner().message().await.unwrap_err(),
+        Err(error) => error,
+    };
+    assert_eq!(error.code(), tonic::Code::Unavailable, "{error}");
+
+    for index in 0..VALIDATOR_COUNT {
+        network.spawn(index, network.create_validator_command(index));
+    }
+    network.wait_until_observer_is_whole(4);
+}
+
 #[test]
 fn bad_usage_names_its_cause() {
     let network = TestNetwork::initialize(&[]);
