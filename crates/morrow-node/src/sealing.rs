@@ -4,10 +4,11 @@
 //! selects the wrapping key, so that destroying one such key erases every copy of one secret.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -22,6 +23,10 @@ const LABEL_VARIABLE: &str = "MORROW_KEY_LABEL";
 const MAX_SEALED_BYTES: usize = 4000;
 const DEFAULT_TIMEOUT_SECONDS: u32 = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A process that the command has started may keep its standard error open.
+const DIAGNOSTICS_TIMEOUT: Duration = Duration::from_millis(250);
+/// Key files are hexadecimal, and each of their secrets has at least twice this many digits.
+const MIN_REDACTED_DIGITS: usize = 32;
 
 /// The `[sealing]` table. Each command is a program with its arguments, and filters standard input
 /// to standard output.
@@ -144,8 +149,23 @@ fn run_filter(
         .env(LABEL_VARIABLE, label))
     .stdin(reader)
     .stdout(Stdio::piped())
+    .stderr(match io::stderr().is_terminal() {
+        // The command may prompt for a PIN.
+        true => Stdio::inherit(),
+        false => Stdio::piped(),
+    })
     .spawn()
     .with_context(|| format!("cannot start {program}"))?;
+    let (end_sender, end_receiver) = mpsc::channel();
+    let logger = child.stderr.take().map(|pipe| {
+        std::thread::Builder::new().spawn(move || {
+            log_diagnostics(pipe);
+            end_sender.send(())
+        })
+    });
+    if let Some(Err(error)) = logger {
+        tracing::warn!(%error, "cannot log the standard error of a sealing command");
+    }
     // The capacity prevents a reallocation, which would leave a copy of the secret.
     let mut output = Zeroizing::new(Vec::with_capacity(2 * MAX_SEALED_BYTES));
     let result = read_until_exit(&mut child, &mut output, timeout);
@@ -153,9 +173,30 @@ fn run_filter(
         child.kill()?;
         child.wait()?;
     }
+    // A failure can end this process, so the lines that explain it are logged first.
+    let _ = end_receiver.recv_timeout(DIAGNOSTICS_TIMEOUT);
     let status = result?;
     ensure!(status.success(), "{program} ended with {status}");
     Ok(output)
+}
+
+/// Logs each line of `pipe` until its end, without the digits that could be a key.
+fn log_diagnostics(pipe: ChildStderr) {
+    let (mut reader, mut bytes) = (BufReader::new(pipe), Zeroizing::new(Vec::new()));
+    while let Ok(1..) =
+        (reader.by_ref().take(MAX_SEALED_BYTES as u64)).read_until(b'\n', &mut bytes)
+    {
+        let runs = bytes.chunk_by(|a, b| a.is_ascii_hexdigit() && b.is_ascii_hexdigit());
+        let redacted = Vec::from_iter(runs.map(|run| match run.len() < MIN_REDACTED_DIGITS {
+            true => run,
+            false => b"[redacted]",
+        }));
+        tracing::warn!(
+            line = String::from_utf8_lossy(&redacted.concat()).trim_end(),
+            "a sealing command wrote to standard error"
+        );
+        bytes.clear();
+    }
 }
 
 /// Does not wait for the end of the pipe, which a process that `child` started may keep open.

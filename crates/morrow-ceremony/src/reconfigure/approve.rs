@@ -58,12 +58,15 @@ fn check_own_card(store: &KeyStore, proposed: &ProposedChange, member: MemberId)
     {
         ensure!(
             store.keys.find_identity(card.keys.identity).is_none(),
-            "this member no longer has the secret of its card, which may have served a cancelled change; write a new card, and propose the change again"
+            store.describe_missing_card(
+                "this member no longer has the secret of its card, which may have served a cancelled change; write a new card, and propose the change again"
+            )
         );
         // A member that moves to a new machine writes its card there.
-        tracing::warn!(
+        let message = format!(
             "the card of member {member} has a new identity key, and was not written with these key files, so they will not deal for this change"
         );
+        tracing::warn!("{}", store.describe_missing_card(&message));
     }
     Ok(())
 }

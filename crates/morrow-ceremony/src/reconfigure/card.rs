@@ -87,7 +87,7 @@ impl<'a> CardDraft<'a> {
             AdminSigner::Detached(_) => (store.iter_card_secrets()?)
                 .filter(|(file, _)| matches!(file.state, CardState::Unused { .. }))
                 .find_map(|(_, secret)| sign_card(secret).ok())
-                .context("the signature is not that of the admin key over an unused card; pass the same flags as with --write-message")?,
+                .with_context(|| store.describe_missing_card("the signature is not that of the admin key over an unused card; pass the same flags as with --write-message"))?,
             _ => sign_card(CardSecret::generate(identity))?,
         };
         Ok(Self {

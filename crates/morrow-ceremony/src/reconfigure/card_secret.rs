@@ -105,15 +105,24 @@ impl KeyStore {
     pub(super) fn iter_card_secrets(&self) -> Result<impl Iterator<Item = (CardFile, CardSecret)>> {
         Ok(list_card_files(&self.config)?
             .into_iter()
-            .filter_map(|file| {
-                let secret = CardSecret::load(&self.config, &file.path);
-                Some((
-                    file,
-                    secret
-                        .inspect_err(|error| tracing::warn!("{error:#}"))
-                        .ok()?,
-                ))
+            .filter_map(|file| match CardSecret::load(&self.config, &file.path) {
+                Ok(secret) => Some((file, secret)),
+                Err(error) => {
+                    tracing::warn!("{error:#}");
+                    self.card_error.get_or_init(|| error);
+                    None
+                }
             }))
+    }
+
+    /// Explains why no card was found. `message` applies only if every card secret has loaded.
+    pub(super) fn describe_missing_card(&self, message: &str) -> String {
+        match self.card_error.get() {
+            None => message.to_owned(),
+            Some(error) => format!(
+                "no card of this member matches, but the secret of a card did not load: {error:#}. Remove the cause and repeat this command. If the change has a card in this member's name that you did not write, tell the other members to stop"
+            ),
+        }
     }
 
     /// Returns this member's card in `proposed`, whatever else that card has served.

@@ -27,8 +27,11 @@ pub fn finish_resharing(
     let Session {
         state, recipient, ..
     } = Session::open(store, channel, &change)?;
-    let (card, participant) = recipient
-        .context("the change removes this member or has none of its cards, so it gets no share")?;
+    let (card, participant) = recipient.with_context(|| {
+        store.describe_missing_card(
+            "the change removes this member or has none of its cards, so it gets no share",
+        )
+    })?;
     // After the handover, another member's open complaint must not keep this one from voting.
     let next = match change.is_active() {
         true => state.message_set.get_decided_configuration(),

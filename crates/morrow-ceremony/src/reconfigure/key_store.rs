@@ -8,9 +8,9 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::{Digest, GroupVerifier};
 use morrow_dkg::ProposedChange;
 use morrow_node::{
@@ -36,6 +36,10 @@ pub struct KeyStore {
     pub(super) directory: PathBuf,
     pub(super) genesis: Genesis,
     pub(super) keys: MemberKeys,
+    /// The error of the first key file that exists and is not in `keys`.
+    pub(super) key_error: Option<anyhow::Error>,
+    /// The error of the first card secret that did not load.
+    pub(super) card_error: OnceLock<anyhow::Error>,
     verifier: GroupVerifier,
 }
 
@@ -71,11 +75,12 @@ impl KeyStore {
         check_owner(&config.data_directory)?;
         let (genesis, verifier) = Genesis::load(&config.genesis)?;
         MemberKeys::check_network(&config, genesis.to_network().id)?;
-        let mut keys = MemberKeys::default();
+        let (mut keys, mut key_error) = (MemberKeys::default(), None);
         if let Err(error) = keys.load_new_files(&config, &get_configuration(&genesis, None)) {
             // The wrapping key of a retired or abandoned share may have been destroyed.
             ensure!(keys.get_member().is_some(), error);
             tracing::warn!("{error:#}");
+            key_error = Some(error);
         }
         Ok(Self {
             config_path: config_path.to_owned(),
@@ -83,11 +88,14 @@ impl KeyStore {
             directory,
             genesis,
             keys,
+            key_error,
+            card_error: OnceLock::new(),
             verifier,
         })
     }
 
-    /// Encrypts every plaintext secret, and returns one line of description per file.
+    /// Encrypts every plaintext secret, and returns one line of description per file. If a key file
+    /// did not load, it seals the others and fails.
     pub fn seal_files(&self) -> Result<Vec<String>> {
         let sealing = (self.config.sealing.as_ref())
             .with_context(|| format!("{} has no [sealing] table", self.config_path.display()))?;
@@ -118,7 +126,13 @@ impl KeyStore {
                 },
             )
         };
-        files.into_iter().map(seal_file).collect()
+        let lines = files.into_iter().map(seal_file).collect::<Result<_>>()?;
+        if let Some(error) = &self.key_error {
+            bail!(
+                "a key file did not load, so it may be plaintext or have an old label; destroy no wrapping key until this command succeeds: {error:#}"
+            );
+        }
+        Ok(lines)
     }
 
     /// Reads the change in `channel`. Fails if this member's files prove that it is superseded.

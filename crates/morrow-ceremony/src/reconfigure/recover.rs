@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::{Bls, KeySet, ShareCollector, ThresholdSignature, Verifier};
 use morrow_node::{StoredShare, get_share_label};
 use morrow_storage::{FileDisk, Options, VoteLog};
@@ -32,6 +32,11 @@ pub fn recover_handover(
     height: Height,
     share_label: Option<&str>,
 ) -> Result<String> {
+    if let (None, Some(error)) = (share_label, &store.key_error) {
+        bail!(
+            "a key file did not load, so --share must name the share of the last resharing that activated: {error:#}"
+        );
+    }
     let share = choose_share(&store.keys.shares, share_label)?;
     let network = store.genesis.to_network();
     let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);

@@ -51,9 +51,11 @@ impl Session {
         };
         ensure!(
             card.is_some() || store.keys.find_share(&proposed.current).is_some(),
-            "this member has no share of epoch {}, and {} has the secret of no card in the change",
-            proposed.current.change.epoch,
-            store.directory.display()
+            store.describe_missing_card(&format!(
+                "this member has no share of epoch {}, and {} has the secret of no card in the change",
+                proposed.current.change.epoch,
+                store.directory.display()
+            ))
         );
         let create_recipient = |mut card: OwnCard| {
             card.bind_to_change(&store.config, proposed)?;
@@ -133,12 +135,13 @@ pub fn step_resharing(
     let is_next_member =
         (store.keys.get_member()).is_some_and(|id| proposed.change.find_member(id).is_some());
     if let Some(refusal) = refusal {
-        report.obstacle.get_or_insert(describe_refusal(&refusal));
+        report
+            .obstacle
+            .get_or_insert(describe_refusal(store, &refusal));
     } else if recipient.is_none() && is_next_member {
-        report.obstacle = Some(
-            "the change has no card whose secret this member holds, so it will get no share"
-                .to_owned(),
-        );
+        report.obstacle = Some(store.describe_missing_card(
+            "the change has no card whose secret this member holds, so it will get no share",
+        ));
     }
     Ok(report)
 }
@@ -163,7 +166,7 @@ fn find_refusal(
     Ok(result.err())
 }
 
-fn describe_refusal(refusal: &DealingRefusal) -> String {
+fn describe_refusal(store: &KeyStore, refusal: &DealingRefusal) -> String {
     match refusal {
         DealingRefusal::NotApproved(_) => {
             "this member deals only after `morrow reconfigure approve --config`, or with --digest"
@@ -172,9 +175,9 @@ fn describe_refusal(refusal: &DealingRefusal) -> String {
         DealingRefusal::StaleValidator => format!(
             "{refusal}. Start the validator, check the clock of this machine, and repeat this command"
         ),
-        DealingRefusal::ForeignCard => format!(
+        DealingRefusal::ForeignCard => store.describe_missing_card(&format!(
             "this member does not deal and will get no share, because {refusal}. Unless you wrote that card, tell the other members to stop"
-        ),
+        )),
         DealingRefusal::NotCurrent(_) => format!("this member does not deal, because {refusal}"),
     }
 }

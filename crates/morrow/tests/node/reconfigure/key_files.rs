@@ -228,3 +228,38 @@ fn signals_are_handled_while_keys_are_unsealed() {
     network.spawn(0, network.create_validator_command(0));
     network.wait_for_log(0, "configuration reloaded");
 }
+
+#[test]
+fn seal_and_recover_fail_if_one_of_two_shares_does_not_load() {
+    let mut network = start_sealed_network("test ! -e fail-$MORROW_KEY_LABEL");
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.stop_validator(0, Signal::TERM);
+    network.run_script("sed -i '1s/share-1-.*/share-1/' validator-0/epochs/*/validator.key");
+    network.write_file("fail-share-1", "");
+    network.assert_member_failure(0, "seal", "destroy no wrapping key");
+    let recover = "recover --channel recovery --discard-above-height 1";
+    network.assert_member_failure(0, recover, "--share must name");
+    network.run_script("rm fail-share-1");
+    network.run_members(0..1, "seal");
+}
+
+#[test]
+fn card_that_does_not_load_is_not_reported_as_foreign() {
+    let network = start_sealed_network("test ! -e fail-${MORROW_KEY_LABEL%%-*}");
+    network.approve_refresh("change");
+    network.write_file("fail-card", "");
+    let expected = "the secret of a card did not load";
+    let output = network.run_members(0..1, "step --channel change");
+    assert!(output.contains(expected), "{output}");
+    network.assert_member_failure(0, "finish --channel change", expected);
+}
+
+#[test]
+fn diagnostics_of_a_sealing_command_are_log_events_without_keys() {
+    let mut network = start_sealed_network("printf 'slot 0, key %064d.' 7 >&2");
+    network.stop_validator(0, Signal::TERM);
+    let mut command = network.create_validator_command(0);
+    command.args(["--log-format", "json"]);
+    network.spawn(0, command);
+    network.wait_for_log(0, r#""line":"slot 0, key [redacted].""#);
+}
