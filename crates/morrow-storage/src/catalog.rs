@@ -28,6 +28,11 @@ pub(crate) struct Catalog {
     pub damaged: RangeInclusiveSet<u64>,
     /// Like `damaged`, but of all runs. Other absent heights can still have blocks of an abandoned branch.
     pub previously_held: RangeInclusiveSet<u64>,
+    /// The heights that a start has dropped because it could read no block at or above them. A
+    /// recovery may have abandoned their blocks since.
+    pub dropped: RangeInclusiveSet<u64>,
+    /// See [`crate::manifest::DroppedBlocks::segment_heights`].
+    pub segment_heights: BTreeMap<u32, u64>,
     /// Every entry that is not in the index files yet, and the highest of the others.
     pub entries: BTreeMap<u64, IndexEntry>,
     /// Counts replaced blocks, so that a slow reader of an old copy does not mark the new one.
@@ -54,6 +59,8 @@ impl Catalog {
             pinned: RangeInclusiveSet::new(),
             damaged: RangeInclusiveSet::new(),
             previously_held: RangeInclusiveSet::new(),
+            dropped: RangeInclusiveSet::new(),
+            segment_heights: BTreeMap::new(),
             entries: BTreeMap::new(),
             replacement_count: 0,
             is_manifest_outdated: false,
@@ -88,9 +95,16 @@ impl Catalog {
             self.damaged.remove(height..=height);
         }
         self.previously_held.remove(height..=height);
+        self.dropped.remove(height..=height);
         self.held.insert(height..=height);
         self.height = self.height.max(height);
         self.entries.insert(height, entry);
+    }
+
+    /// Keeps retention from deleting `segment` until `height` is pruned.
+    pub fn retain_segment(&mut self, segment: u32, height: u64) {
+        let highest = self.segment_heights.entry(segment).or_default();
+        *highest = height.max(*highest);
     }
 
     /// Sets `pinned` from the `lane_indexes` of the highest block.
@@ -109,8 +123,10 @@ impl Catalog {
         for heights in self.pinned.gaps(&(0..=self.first_height - 1)) {
             self.held.remove(heights.clone());
             self.previously_held.remove(heights.clone());
+            self.dropped.remove(heights.clone());
             self.damaged.remove(heights);
         }
+        (self.segment_heights).retain(|_, height| *height >= self.first_height);
     }
 
     /// Drops the oldest entries. All of them must be in the index files.

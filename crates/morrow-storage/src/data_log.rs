@@ -14,7 +14,7 @@ use crate::frame::{FrameKind, Location};
 use crate::index::{IndexEntry, write_index};
 use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
-use crate::manifest::{HistorySegments, Manifest, get_segment_name};
+use crate::manifest::{DroppedBlocks, HistorySegments, Manifest, get_segment_name};
 use crate::permanent_log::PermanentLog;
 use crate::recovery::Replay;
 use crate::retention::{Pruner, find_pruning_height, has_prunable_gap};
@@ -46,7 +46,13 @@ impl DataLog {
         evidence: &[Evidence],
         epochs: &[EpochRecord],
     ) -> Result<Self> {
-        let height = store.get_catalog().height;
+        let mut catalog = store.get_catalog_mut();
+        let height = catalog.height;
+        let dropped_height = catalog.dropped.last().map_or(0, |range| *range.end());
+        if dropped_height > height {
+            catalog.retain_segment(replay.next_segment.saturating_sub(1), dropped_height);
+        }
+        drop(catalog);
         let segment = match replay.last_file {
             Some(file) => file,
             None => create_segment(&store, replay.next_segment, height, &replay.batches)?,
@@ -343,6 +349,10 @@ impl Writer {
             first_height: catalog.first_height,
             held: catalog.held.iter().map(to_bounds).collect(),
             previously_held: catalog.previously_held.iter().map(to_bounds).collect(),
+            dropped: DroppedBlocks {
+                heights: catalog.dropped.iter().map(to_bounds).collect(),
+                segment_heights: catalog.segment_heights.clone(),
+            },
             batches,
             history: HistorySegments {
                 highest_heights,

@@ -23,7 +23,7 @@ pub(crate) const KEY_ENTRY_BYTES: usize = 20;
 /// The first frame of a segment. Retention reads it to decide which earlier segments can go.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SegmentStart {
-    /// No block in an earlier segment is higher.
+    /// No block in an earlier segment is higher, except for [`crate::manifest::DroppedBlocks`].
     pub height: Height,
     /// No block in this or a later segment refers to an earlier segment than this one.
     pub oldest_referenced_segment: u32,

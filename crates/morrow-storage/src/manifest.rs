@@ -48,6 +48,18 @@ pub(crate) struct Manifest {
     /// The inclusive ranges of heights that have left `held` because of damage.
     #[borsh(deserialize_with = "read_optional")]
     pub previously_held: Vec<(u64, u64)>,
+    #[borsh(deserialize_with = "read_optional")]
+    pub dropped: DroppedBlocks,
+}
+
+/// The highest blocks that a start could not read, and that can become readable again.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DroppedBlocks {
+    /// The inclusive ranges of their heights.
+    pub heights: Vec<(u64, u64)>,
+    /// By segment number, the highest block that may need it. The `SegmentStart` frames after such a
+    /// start understate that height.
+    pub segment_heights: BTreeMap<u32, u64>,
 }
 
 /// The segments that hold only old, fetched blocks. Among new blocks, their space would stay in use
@@ -68,7 +80,9 @@ impl BorshSerialize for Manifest {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.segment, self.offset, self.first_files).serialize(writer)?;
         (self.first_height, &self.held, &self.batches).serialize(writer)?;
-        if !self.previously_held.is_empty() {
+        if self.dropped != DroppedBlocks::default() {
+            (&self.history, &self.previously_held, &self.dropped).serialize(writer)?;
+        } else if !self.previously_held.is_empty() {
             (&self.history, &self.previously_held).serialize(writer)?;
         } else if !self.history.highest_heights.is_empty() {
             self.history.serialize(writer)?;
@@ -104,6 +118,7 @@ impl Manifest {
             batches: BTreeMap::new(),
             history: HistorySegments::default(),
             previously_held: Vec::new(),
+            dropped: DroppedBlocks::default(),
         }
     }
 
@@ -120,5 +135,6 @@ impl Manifest {
             && is_valid_height(self.first_height)
             && self.held.iter().all(is_valid_range)
             && self.previously_held.iter().all(is_valid_range)
+            && self.dropped.heights.iter().all(is_valid_range)
     }
 }

@@ -76,6 +76,8 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     catalog.first_height = manifest.first_height;
     catalog.held = manifest.held.iter().map(|&(a, b)| a..=b).collect();
     catalog.previously_held = (manifest.previously_held.iter().map(|&(a, b)| a..=b)).collect();
+    catalog.dropped = (manifest.dropped.heights.iter().map(|&(a, b)| a..=b)).collect();
+    (catalog.segment_heights).clone_from(&manifest.dropped.segment_heights);
     catalog.height = catalog.held.last().map_or(0, |range| *range.end());
     drop(catalog);
     // The replay extends a truncated segment, so the lengths are measured first.
@@ -176,6 +178,10 @@ fn apply_frame(
         FrameKind::SegmentStart => {
             let start = SegmentStart::try_from_slice(payload).ok()?;
             let mut catalog = store.get_catalog_mut();
+            let height = catalog.height;
+            if start.height.0 < height {
+                catalog.retain_segment(location.segment.saturating_sub(1), height);
+            }
             if start.first_height.0 > catalog.first_height {
                 catalog.prune_blocks(start.first_height.0);
             }
@@ -204,14 +210,18 @@ fn apply_frame(
     None
 }
 
-/// Returns the highest block with an intact head and keys, and forgets the damaged ones above it.
+/// Returns the highest block with an intact head and keys, and drops the damaged ones above it.
 pub(crate) fn restore_checkpoint(store: &Store) -> Result<Option<Checkpoint>> {
     loop {
         let mut catalog = store.get_catalog_mut();
         let height = catalog.held.last().map_or(0, |range| *range.end());
         catalog.height = height;
         catalog.damaged.remove(height + 1..=u64::MAX);
-        catalog.previously_held.remove(height + 1..=u64::MAX);
+        let above = height + 1..=u64::MAX;
+        for range in Vec::from_iter(catalog.previously_held.overlapping(&above).cloned()) {
+            (catalog.dropped).insert(*range.start().max(above.start())..=*range.end());
+        }
+        catalog.previously_held.remove(above);
         drop(catalog);
         if height == 0 {
             return Ok(None);

@@ -195,10 +195,14 @@ pub(crate) fn read_segment_start(store: &Store, segment: u32) -> Result<Option<S
 }
 
 fn find_first_needed_segment(store: &Store, first: u32, current: u32) -> Result<u32> {
-    let first_height = store.get_catalog().first_height;
+    let catalog = store.get_catalog();
+    let first_height = catalog.first_height;
+    let mut retained = catalog.segment_heights.range(first..);
+    let last = (retained.next()).map_or(current, |(segment, _)| current.min(*segment));
+    drop(catalog);
     let mut limit = first.saturating_add(MAX_DELETED_SEGMENTS);
     let mut needed = first;
-    for segment in first..=current {
+    for segment in first..=last {
         match read_segment_start(store, segment)? {
             Some(start) if start.height.0 >= first_height || needed >= limit => break,
             Some(start) => needed = needed.max(start.oldest_referenced_segment),

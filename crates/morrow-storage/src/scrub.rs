@@ -1,11 +1,15 @@
 //! Finds damage before a reader needs the data.
 
-use morrow_types::{Finality, Height, LogHeader};
+use std::ops::RangeInclusive;
+
+use morrow_types::{BranchPosition, Finality, Height};
+use rangemap::RangeInclusiveSet;
 
 use crate::BlockReader;
 use crate::error::{Result, ignore_damage};
 use crate::frame::FrameKind;
 use crate::index::IndexEntry;
+use crate::layout::BlockHead;
 use crate::store::Store;
 
 /// The limit for one gap in one check. Each read of a bad sector can take seconds.
@@ -44,53 +48,121 @@ impl BlockReader {
     }
 
     /// Takes back the missing blocks whose bytes are intact again, as after an outage of the volume.
-    /// They may be the last copies. Each gap is tried from its top, for as long as the headers link,
-    /// because a network that loses blocks reuses their heights. Below a damaged header, the links
-    /// start again at a block that has been held under the current highest block.
+    /// They may be the last copies.
     pub(crate) fn restore_intact_blocks(&self) -> Result<()> {
-        for gap in self.get_missing() {
-            let successor = ignore_damage(self.read_header(gap.end().plus(1)))?.flatten();
-            let mut expected_digest = successor.map(|next| next.header.previous);
-            let mut damaged_count = 0;
-            for height in (gap.start().0..=gap.end().0).rev() {
-                let was_held = self.store.get_catalog().previously_held.contains(&height);
-                if damaged_count == MAX_RETRIED_DAMAGED_BLOCKS
-                    || (expected_digest.is_none() && !was_held)
-                {
+        (self.get_missing().iter()).try_for_each(|gap| self.restore_gap(gap.start().0, gap.end().0))
+    }
+
+    /// Tries a gap from its top, for as long as the headers link, because a network that loses blocks
+    /// reuses their heights. Below a damaged or absent header, the links start again at a block that
+    /// has been held under the current highest block, or at a dropped block of the current branch.
+    fn restore_gap(&self, first_height: u64, last_height: u64) -> Result<()> {
+        let successor = ignore_damage(self.read_header(Height(last_height + 1)))?.flatten();
+        let mut expected_digest = successor.map(|next| next.header.previous);
+        let (mut height, mut damaged_count) = (last_height + 1, 0);
+        while height > first_height && damaged_count < MAX_RETRIED_DAMAGED_BLOCKS {
+            height -= 1;
+            if expected_digest.is_none() {
+                let Some(start) = self.find_link_start(first_height, height)? else {
                     break;
-                }
-                let Some((entry, header)) = self.peek_header(height)? else {
-                    (expected_digest, damaged_count) = (None, damaged_count + 1);
-                    continue;
                 };
-                let expected = expected_digest.replace(header.previous);
-                if expected.is_some_and(|digest| digest != header.compute_digest()) {
-                    break;
-                }
-                let result = verify_pages(&self.store, (height, entry), 0, &mut { usize::MAX });
-                if ignore_damage(result)?.is_none() {
-                    damaged_count += 1;
-                    continue;
-                }
-                let mut catalog = self.store.get_catalog_mut();
-                if catalog.is_retained(height) {
-                    catalog.damaged.remove(height..=height);
-                    catalog.previously_held.remove(height..=height);
-                    catalog.held.insert(height..=height);
-                    catalog.is_manifest_outdated = true;
-                }
+                height = start;
+            }
+            let Some((entry, head)) = self.peek_head(height)? else {
+                (expected_digest, damaged_count) = (None, damaged_count + 1);
+                continue;
+            };
+            let header = head.certified.header;
+            let expected = expected_digest.replace(header.previous);
+            if expected.is_some_and(|digest| digest != header.compute_digest()) {
+                break;
+            }
+            let result = verify_pages(&self.store, (height, entry), 0, &mut { usize::MAX });
+            if ignore_damage(result)?.is_none() {
+                damaged_count += 1;
+                continue;
+            }
+            let mut catalog = self.store.get_catalog_mut();
+            if catalog.is_retained(height) {
+                catalog.damaged.remove(height..=height);
+                catalog.previously_held.remove(height..=height);
+                catalog.dropped.remove(height..=height);
+                catalog.held.insert(height..=height);
+                catalog.retain_segment(entry.head.segment, height);
+                catalog.is_manifest_outdated = true;
             }
         }
         Ok(())
     }
 
-    /// Reads the header at `height`, even of a missing block, and marks no damage.
-    fn peek_header(&self, height: u64) -> Result<Option<(IndexEntry, LogHeader)>> {
+    /// Returns the highest block from `first_height` to `last_height` that can return without a link
+    /// to its successor.
+    fn find_link_start(&self, first_height: u64, last_height: u64) -> Result<Option<u64>> {
+        let find_last_range = |heights: &RangeInclusiveSet<u64>| {
+            let range = (heights.overlapping(first_height..=last_height)).next_back()?;
+            Some(first_height.max(*range.start())..=last_height.min(*range.end()))
+        };
+        let catalog = self.store.get_catalog();
+        let held_height = find_last_range(&catalog.previously_held).map(|range| *range.end());
+        // The repair of a damaged successor brings a link, which is the stronger proof.
+        let dropped = find_last_range(&catalog.dropped).filter(|range| {
+            Some(*range.end()) > held_height
+                && !catalog.previously_held.contains(&(range.end() + 1))
+        });
+        drop(catalog);
+        match dropped {
+            Some(heights) => Ok(self.find_last_ancestor(heights)?.or(held_height)),
+            None => Ok(held_height),
+        }
+    }
+
+    /// Returns the highest of the dropped `heights` whose block is on the branch of the highest block.
+    /// That is the check by which a validator keeps readable blocks when it skips pruned heights.
+    fn find_last_ancestor(&self, heights: RangeInclusive<u64>) -> Result<Option<u64>> {
+        let read_position = |height| -> Result<Option<BranchPosition>> {
+            Ok(self.peek_head(height)?.map(|(_, head)| {
+                let header = &head.certified.header;
+                BranchPosition::from_block(&self.store.network, header, &head.lane_indexes)
+            }))
+        };
+        let (first_height, last_height) = heights.into_inner();
+        // Blocks that have replaced the lower ones also show a fork that no recovery has recorded.
+        if let Some((_, parent)) = self.peek_head(first_height - 1)?
+            && let Some((_, child)) = self.peek_head(first_height)?
+            && child.certified.header.previous != parent.certified.header.compute_digest()
+        {
+            return Ok(None);
+        }
+        let Some(tip) = read_position(self.get_height().0)? else {
+            return Ok(None);
+        };
+        let mut next_height = Some(last_height);
+        for _ in 0..MAX_RETRIED_DAMAGED_BLOCKS {
+            let Some(height) = next_height.filter(|height| *height >= first_height) else {
+                break;
+            };
+            next_height = match read_position(height)? {
+                None => Some(height - 1),
+                Some(block)
+                    if tip.recoveries.includes_block(&block) && !tip.conflicts_with(&block) =>
+                {
+                    return Ok(Some(height));
+                }
+                Some(_) => (tip.recoveries.iter_heights().map(|it| it.0))
+                    .filter(|it| *it < height)
+                    .max(),
+            };
+        }
+        Ok(None)
+    }
+
+    /// Reads the head at `height`, even of a missing block, and marks no damage.
+    fn peek_head(&self, height: u64) -> Result<Option<(IndexEntry, BlockHead)>> {
         let Some(entry) = self.store.peek_entries(height..=height)?.pop().flatten() else {
             return Ok(None);
         };
         let head = ignore_damage(self.store.read_head(height, entry))?;
-        Ok(head.map(|head| (entry, head.certified.header)))
+        Ok(head.map(|head| (entry, head)))
     }
 
     /// Verifies about `max_bytes` of stored blocks, and stops early at the end of a pass.

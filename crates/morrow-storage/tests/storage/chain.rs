@@ -184,6 +184,13 @@ impl Chain {
         self.advance_clock(step_ms);
     }
 
+    /// Makes later blocks list a recovery from the last block.
+    #[allow(dead_code, reason = "the tests of the commands do not call it")]
+    pub fn add_recovery(&mut self) {
+        let height = Height(self.blocks.len() as u64);
+        self.clock.recoveries.add_recovery(height, &Digest([7; 32]));
+    }
+
     fn advance_clock(&mut self, elapsed_ms: u64) {
         let proposal = Proposal {
             timestamp_ms: self.now_ms,

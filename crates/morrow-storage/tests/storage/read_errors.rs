@@ -1,12 +1,13 @@
 //! Reads of intact data that fail once, for a while, or always.
 
-use morrow_storage::{MemoryDisk, Options, StorageError, read_evidence};
+use morrow_storage::{Disk, MemoryDisk, Opened, Options, StorageError, read_evidence};
 use morrow_types::{DataRecord, DurableBlock, Evidence, Height, LogRecord, View, encode};
 use rustix::io::Errno;
 
 use crate::chain::*;
 
 const FIRST_FRAME_OFFSET: u64 = 58;
+const FIRST_BATCH_OFFSET: u64 = 91;
 
 fn write_evidence() -> (MemoryDisk, [Evidence; 3]) {
     let (disk, evidence) = (create_disk(), [0, 1, 3].map(create_evidence));
@@ -136,4 +137,117 @@ fn abandoned_block_does_not_return_below_a_damaged_header() {
     assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [2]);
     opened.reader.check_files().unwrap();
     assert_eq!(opened.reader.get_missing(), [Height(1)..=Height(2)]);
+}
+
+/// Stores 10 blocks, and starts once while their segment is absent. The segment is then back.
+fn start_without_segment() -> (MemoryDisk, Chain) {
+    const NAME: &str = "data-0000000000.log";
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(10, 2, 10_000));
+    open_disk(&disk, Options::default()).unwrap();
+    let bytes = read_file(&disk, NAME);
+    disk.remove_file(NAME).unwrap();
+    let opened = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(opened.reader.get_height(), Height(0));
+    write_file(&disk, NAME, &bytes);
+    (disk, chain)
+}
+
+/// Stores only the last of 10 further blocks, and runs the periodic check.
+fn write_block_after_gap(disk: &MemoryDisk, chain: &mut Chain) -> Opened {
+    let mut opened = open_disk(disk, Options::default()).unwrap();
+    chain.add_blocks(10, 1, 10_000);
+    write_records(&mut opened, &[chain.fetch_block(chain.blocks.len() as u64)]);
+    opened.reader.check_files().unwrap();
+    opened
+}
+
+#[test]
+fn retention_keeps_the_segment_of_blocks_that_a_start_could_not_read() {
+    let options = Options {
+        retention_ms: Some(200_000),
+        manifest_interval_blocks: 1,
+        ..Options::default()
+    };
+    for is_manifest_lost in [false, true] {
+        let (disk, mut chain) = start_without_segment();
+        let mut opened = open_disk(&disk, options).unwrap();
+        write_records(&mut opened, &chain.add_blocks(1, 2, 10_000));
+        opened.reader.check_files().unwrap();
+        write_records(&mut opened, &[]);
+        if is_manifest_lost {
+            disk.remove_file("manifest").unwrap();
+        }
+        let mut opened = open_disk(&disk, options).unwrap();
+        while opened.reader.get_first_height() <= Height(10) {
+            opened.reader.check_files().unwrap();
+            check_block(&opened.reader, chain.get_block(10)).unwrap();
+            write_records(&mut opened, &chain.add_blocks(1, 2, 10_000));
+        }
+        let names = disk.list_files().unwrap();
+        assert!(!names.contains(&"data-0000000000.log".into()));
+    }
+}
+
+#[test]
+fn blocks_that_a_start_could_not_read_return_below_a_gap() {
+    let (disk, mut chain) = start_without_segment();
+    let reader = write_block_after_gap(&disk, &mut chain).reader;
+    assert_eq!(reader.get_missing(), [Height(11)..=Height(19)]);
+    check_block(&reader, chain.get_block(10)).unwrap();
+}
+
+#[test]
+fn block_that_a_scrub_could_not_read_returns_below_a_gap() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(1, 2, 1_000));
+    let reader = write_block_after_gap(&disk, &mut chain).reader;
+    disk.fail_reads("data-0000000000.log", 200, Errno::IO, u64::MAX);
+    assert_eq!(scrub_blocks(&reader, usize::MAX), [1]);
+    disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
+    reader.check_files().unwrap();
+    assert_eq!(reader.get_missing(), [Height(2)..=Height(10)]);
+}
+
+#[test]
+fn only_blocks_that_a_recovery_has_kept_return_below_a_gap() {
+    let (disk, mut chain) = (start_without_segment().0, Chain::new(create_network()));
+    chain.add_blocks(3, 2, 10_000);
+    chain.add_recovery();
+    let reader = write_block_after_gap(&disk, &mut chain).reader;
+    assert_eq!(reader.get_missing(), [Height(4)..=Height(12)]);
+}
+
+#[test]
+fn blocks_that_do_not_follow_their_predecessor_do_not_return_below_a_gap() {
+    let (disk, mut chain) = (start_without_segment().0, Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(3, 1, 10_000));
+    let reader = write_block_after_gap(&disk, &mut chain).reader;
+    assert_eq!(reader.get_missing(), [Height(4)..=Height(12)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_unreadable_block_after_the_manifest_returns() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(1, 2, 1_000));
+    disk.fail_reads(
+        "data-0000000000.log",
+        FIRST_BATCH_OFFSET,
+        Errno::IO,
+        u64::MAX,
+    );
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    disk.fail_reads("data-0000000000.log", FIRST_BATCH_OFFSET, Errno::IO, 0);
+    write_records(&mut opened, &chain.add_blocks(1, 2, 1_000));
+    opened.reader.check_files().unwrap();
+    let missing = opened.reader.get_missing();
+    disk.remove_file("manifest").unwrap();
+    let rebuilt = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(rebuilt.restored.missing, []);
+    assert_eq!(missing, [], "known issue");
 }
