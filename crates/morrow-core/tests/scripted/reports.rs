@@ -54,3 +54,31 @@ fn ancestors_of_an_available_batch_are_echoed_with_it() {
     echoes.sort();
     assert_eq!(echoes, chain);
 }
+
+/// Every honest statement is that distant for a validator that has missed a lease of views.
+#[test]
+fn snapshot_is_requested_after_a_block_drops_a_distant_statement() {
+    for (is_distant, is_echo) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::new(4, Parameters::default());
+        (0..3).for_each(|index| cluster.start(index));
+        cluster.run_for(4100);
+        let view_count = cluster.network.get_lease_views() * (1 + u64::from(is_distant));
+        let ids = [BatchId {
+            index: get_max_index(cluster.get_status(0).view.plus(view_count)),
+            ..BatchId::create_root(to_index(3))
+        }];
+        let (held, available) = ids.split_at(usize::from(!is_echo));
+        let snapshot = Report {
+            number: Some(0),
+            held: held.to_vec(),
+            available: available.to_vec(),
+        };
+        cluster.inject(3, 0, create_report(&[], &[]));
+        cluster.inject(3, 0, Message::ReportSnapshot(Arc::new(snapshot)));
+        cluster.sent.clear();
+        cluster.run_for(3000);
+        cluster.inject(3, 0, create_report(&[], &[]));
+        let is_requested = cluster.sent.contains(&(0, Some(3), Message::GetReports));
+        assert_eq!(is_requested, is_distant, "is_echo={is_echo}");
+    }
+}
