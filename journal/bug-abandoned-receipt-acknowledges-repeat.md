@@ -1,33 +1,28 @@
-# An abandoned receipt acknowledged the repeat of a lost transfer
+# An abandoned receipt acknowledged a repeated payment
 
-Found by a model that tested the clients and the gateway.
+Found by a model that tested clients and connectors.
 
 ## How it showed
 
-A recovery lost a transfer, and the bank submitted it again. A hostile validator answered with the abandoned receipt, and `submit`, the gateway and the Python client acknowledged it.
-`morrow receipt` also accepted that receipt from an honest validator that was cut off.
+A recovery lost a payment. The bank rebuilt its state file and submitted the payment again. A hostile validator answered with the abandoned receipt, so `submit`, the gateway and the Python client acknowledged a payment that the log lacked.
+An honest validator that was cut off made `morrow receipt` and Python's `get_receipt` find the lost transfer.
 
 ## Cause
 
-Only followers checked the branch of a certified block.
+Submissions and lookups accepted any certified receipt.
 
 ## Fix
 
-Both clients apply the [check of listed receipts](bug-abandoned-receipt-hides-listed-payment.md) to submissions and lookups. A disputed receipt makes the result unknown. A lookup in Rust asks the other nodes instead.
+Both use the [check of listed receipts](bug-abandoned-receipt-hides-listed-payment.md), which also has the options, the cost and the remaining assumptions.
+Each source has its own queue of receipts to check, so heartbeats, new receipts and other sources do not wait. An abandoned receipt suspends its source, and an unconfirmed one is retried like `busy`.
 
 ## Options
 
-| Option | Verdict |
-|---|---|
-| Refuse a receipt below the state file's cursor | It covers only references. |
-| Resend a submission elsewhere | It would pay sooner, but the submitter does no IO, and would need a state for receipts that await a survey. |
-| Refuse every old receipt while the survey has no result | A client that reaches one node of a halted network would get no receipt, although no recovery has occurred. The last known recoveries decide instead. |
+The first fix checked a submission's receipt after the submission had ended, and turned a disputed one into `unknown`. A hostile preferred node could thus hold a transfer until its id expired.
+That fix also accepted an old receipt if the survey had no result, which kept a halted network's last survivor usable, but let a cut-off node acknowledge a lost payment.
 
-## Cost
-
-While the preferred node replays the receipt, the transfer stays unknown until its id expires, or until another node is preferred.
-A client that lists one node, or whose survey has never had a result, still accepts an abandoned receipt.
+A rule in the state file, to refuse a receipt below its cursor, would have covered only references. A check inside the stream's read loop would have delayed heartbeats, so that an honest validator would look silent.
 
 ## Test
 
-`abandoned_receipt_acknowledges_no_submission`, `abandoned_receipt_is_not_found`, and in Python `test_only_receipts_of_the_current_branch_are_accepted`.
+`submission_leaves_a_source_of_an_abandoned_receipt`, `lookup_finds_only_the_receipt_that_a_recovery_has_kept` and `old_receipt_needs_a_survey_unless_one_node_is_listed`, in `crates/morrow-client/tests/client/branches.rs` and `python/tests/test_branches.py`.

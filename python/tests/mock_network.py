@@ -88,6 +88,7 @@ class MockValidator:
         )
         self.responder: Responder = fail_call
         self.streamer: Streamer = create_streamer([])
+        # Without the calls of a survey, which depend on the age of a receipt.
         self.call_count = 0
         # The streams of more than one block, which no survey requests.
         self.range_count = 0
@@ -143,9 +144,9 @@ class MockValidator:
         return answer if isinstance(answer, bytes) else answer.SerializeToString()
 
     def _stream_blocks(self, request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
-        self.call_count += 1
         context.send_initial_metadata(())
         heights = proto.StreamBlocksRequest.FromString(request)
+        self.call_count += heights.from_height != heights.to_height
         self.range_count += heights.from_height != heights.to_height
         for chunk in self.streamer(heights, context):
             self.chunk_count += 1

@@ -1,4 +1,4 @@
-"""Followers of a log from which a recovery has removed blocks."""
+"""Clients of a log from which a recovery has removed blocks."""
 
 import time
 from collections.abc import Sequence
@@ -10,11 +10,21 @@ from fake_log import create_receipt
 from mock_network import (
     MockNetwork,
     MockValidator,
+    Responder,
     create_responder,
     create_streamer,
+    encode_chunks,
     encode_receipt,
 )
-from morrow_client import Acknowledged, Block, Found, UnavailableError, Unknown
+from morrow_client import (
+    Acknowledged,
+    Block,
+    Found,
+    NotYetKnown,
+    Receipt,
+    UnavailableError,
+    Unknown,
+)
 from morrow_client._proto import morrow_pb2 as proto
 
 HOUR_MS = 3_600_000
@@ -134,3 +144,53 @@ def test_follower_separates_branches_that_the_latest_block_has_evicted(mock: Moc
         recover_from(mock, range(1, height + 1))
     serve_blocks(mock.validators[1:], mock.log.blocks, True)
     assert list(mock.create_client().follow(1, 42)) == mock.log.blocks
+
+
+def abandon_receipt(mock: MockNetwork) -> tuple[Receipt, Receipt]:
+    """Returns a kept and a lost receipt. Only validator 0 still has the block of the latter."""
+    mock.log.start_ms -= HOUR_MS
+    blocks = [mock.log.append_block([mock.log.create_transfer(number)]) for number in range(2)]
+    serve_blocks(mock.validators, blocks, True)
+    recover_from(mock, [1])
+    serve_blocks(mock.validators[1:], mock.log.blocks, True)
+    return create_receipt(blocks[0], 0), create_receipt(blocks[1], 0)
+
+
+def create_receipt_responder(receipt: Receipt) -> Responder:
+    return create_responder(proto.TransferResult(receipt=encode_receipt(receipt)))
+
+
+def test_submission_leaves_a_source_of_an_abandoned_receipt(mock: MockNetwork) -> None:
+    _, lost = abandon_receipt(mock)
+    expected = create_receipt(mock.log.append_block([lost.transfer]), 0)
+    serve_blocks(mock.validators[1:], mock.log.blocks, True)
+    mock.set_responders(*map(create_receipt_responder, (lost, expected)))
+    assert mock.create_client().submit(lost.transfer) == Acknowledged(expected)
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_lookup_finds_only_the_receipt_that_a_recovery_has_kept(
+    mock: MockNetwork, is_pruned: bool
+) -> None:
+    kept, lost = abandon_receipt(mock)
+    if is_pruned:
+        latest_chunks = encode_chunks(mock.log.blocks[2])
+        mock.set_streamers(
+            create_streamer([]),
+            lambda request, _: iter(latest_chunks if request.from_height == 3 else []),
+        )
+    client = mock.create_client()
+    deny = create_responder(proto.TransferResult(not_yet_known=proto.NotYetKnown()))
+    for receipt, expected in (kept, Found(kept)), (lost, NotYetKnown()):
+        mock.set_responders(create_receipt_responder(receipt), deny)
+        fields = receipt.transfer.fields
+        assert client.get_receipt(fields.sender, fields.id) == expected
+
+
+def test_old_receipt_needs_a_survey_unless_one_node_is_listed(mock: MockNetwork) -> None:
+    _, lost = abandon_receipt(mock)
+    mock.set_responders(create_receipt_responder(lost))
+    for validator in mock.validators[1:]:
+        validator.server.stop(None).wait()
+    assert isinstance(mock.create_client().submit(lost.transfer, timeout_s=1), Unknown)
+    assert mock.create_client(1).submit(lost.transfer) == Acknowledged(lost)

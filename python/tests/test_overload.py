@@ -55,7 +55,6 @@ class VirtualCall:
 class UnverifiedSubmission:
     message = bytes(170)
     result: Any = None
-    header = None
     last_failure = Unknown(UnknownCause.NO_ANSWER)
 
     def get_concurrency(self) -> int:
@@ -92,6 +91,7 @@ class VirtualNetwork:
             is_outdated_by=lambda _: False,
         )
         epochs: Any = SimpleNamespace(membership=membership, refresh_parameters=lambda: None)
+        epochs.receipt_branches = SimpleNamespace(is_known_current=lambda _: True)
         router = Router(VALIDATOR_COUNT, 0.1, 1.8)
         self.dispatcher = SubmitDispatcher(
             self.connections, epochs, router, None, sheds_overload=True

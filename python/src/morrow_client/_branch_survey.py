@@ -54,16 +54,12 @@ class _SurveyResult:
 
 
 class BranchSurvey:
-    """Shared by all of a client's followers."""
+    """Shared by all of a client's followers and requests."""
 
     def __init__(self, membership: Membership, connections: Sequence[Connection]) -> None:
         self._membership = membership
         self._connections = connections
         self._latest = _SurveyResult((), 0)
-        # When a survey for a receipt last ended without a result.
-        self._failed_at = -math.inf
-        # A header that is known to be on each branch, by branch id.
-        self._headers: dict[int, Header] = {}
 
     def get_lifetime_s(self) -> float:
         """Returns the time in which a recovery can go unnoticed. Validators wait 30Δ before one."""
@@ -74,39 +70,18 @@ class BranchSurvey:
         """Returns the log's recoveries, or `None` if too few nodes confirm them up to `height`."""
         if len(self._connections) == 1:
             return ()
+        if (recoveries := self.get_confirmed_recoveries(height)) is not None:
+            return recoveries
+        if (result := self._survey_nodes(self._latest)) is None:
+            return None
+        self._latest = result
+        return result.recoveries if height <= result.max_height else None
+
+    def get_confirmed_recoveries(self, height: int) -> Recoveries | None:
+        """Returns those of the latest survey, if it is recent and covers `height`."""
         latest = self._latest
-        if height > latest.max_height or time.monotonic() - latest.ended_at > self.get_lifetime_s():
-            if (result := self._survey_nodes(latest)) is None:
-                return None
-            self._latest = latest = result
-        return latest.recoveries if height <= latest.max_height else None
-
-    def may_precede_recovery(self, header: Header) -> bool:
-        """Returns whether the block is old enough for a recovery to have abandoned it."""
-        return get_block_age_s(header) > self.get_lifetime_s()
-
-    def is_receipt_disputed(self, header: Header) -> bool:
-        """Returns whether a recovery may have abandoned the block with the verified `header`.
-
-        Above a recovery that the nodes show, one of them must prove the block's branch.
-        """
-        may_survey = time.monotonic() - self._failed_at > self.get_lifetime_s()
-        if may_survey and self.confirm_height(0) is None:
-            self._failed_at = time.monotonic()
-        recoveries, height = self._latest.recoveries, header.height
-        if all(height <= it.height for it in recoveries):
-            return False
-        branch_id = get_branch_id(recoveries, height)
-        if (known := self._headers.get(branch_id)) and _follows_header(header, known):
-            return False
-        for served, listed in ask_validators(self._connections, partial(self._fetch_block, height)):
-            if served.height == height and get_branch_id(listed, height) == branch_id:
-                self._headers[branch_id] = served
-                return served != header
-            # The block can also follow a recovery that is later than the survey.
-            if served == header:
-                return excludes_block(recoveries, height, listed)
-        return True
+        is_recent = time.monotonic() - latest.ended_at <= self.get_lifetime_s()
+        return latest.recoveries if is_recent and height <= latest.max_height else None
 
     def _survey_nodes(self, previous: _SurveyResult) -> _SurveyResult | None:
         started_at = time.monotonic()
@@ -141,7 +116,7 @@ class BranchSurvey:
     def _restore_evicted(self, recoveries: Recoveries) -> Recoveries:
         """Adds the evicted recoveries, as far as a node has the blocks that list them."""
         while height := find_first_listed_height(recoveries):
-            for _, earlier in ask_validators(self._connections, partial(self._fetch_block, height)):
+            for _, earlier in ask_validators(self._connections, partial(self.fetch_block, height)):
                 if len(earlier) > 2 and earlier[-1] == recoveries[1]:
                     recoveries = earlier + recoveries[2:]
                     break
@@ -151,11 +126,11 @@ class BranchSurvey:
 
     def _fetch_report(self, connection: Connection) -> _TipReport:
         status = fetch_status(connection, _CALL_TIMEOUT_S)
-        header, recoveries = self._fetch_block(max(1, status.durable_height), connection)
+        header, recoveries = self.fetch_block(max(1, status.durable_height), connection)
         is_new = get_block_age_s(header) <= _CLOCK_TOLERANCE_S + self.get_lifetime_s()
         return _TipReport(header, recoveries, status.is_ready, status.is_ready and is_new)
 
-    def _fetch_block(self, height: int, connection: Connection) -> tuple[Header, Recoveries]:
+    def fetch_block(self, height: int, connection: Connection) -> tuple[Header, Recoveries]:
         network = self._membership.network
         header, chunk = fetch_first_chunk(network, connection, height, _CALL_TIMEOUT_S)
         return header, decode_recoveries(network, header, chunk.lane_indexes)
@@ -164,15 +139,6 @@ class BranchSurvey:
 def get_block_age_s(header: Header) -> float:
     """Returns the distance of the block's time from the local clock, in either direction."""
     return abs(time.time() - header.timestamp_ms / 1000)
-
-
-def _follows_header(header: Header, known: Header) -> bool:
-    """An abandoned block precedes every block of the branch that has replaced it."""
-    return header == known or (
-        header.height > known.height
-        and header.view > known.view
-        and header.timestamp_ms > known.timestamp_ms
-    )
 
 
 def _create_result(tip: _TipReport, max_height: float = math.inf) -> _SurveyResult:

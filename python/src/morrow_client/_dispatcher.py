@@ -17,8 +17,7 @@ from ._request_queue import MAX_PENDING_REQUESTS, RequestQueue
 from ._requests import Request, Result, RetryAction
 from ._server_user import ServerUserError
 from .errors import FormatError, ProofError
-from .header import Header
-from .outcome import Unknown, UnknownCause
+from .outcome import Acknowledged, Conflict, Found, NotYetKnown, Unknown, UnknownCause
 
 _MIN_LOOKUP_TIMEOUT_S = 10.0
 # Bounds the time for which starting requests delays the handling of answers.
@@ -35,12 +34,16 @@ _FALSE_ANSWER_SUSPENSION_S = 300.0
 _FAN_OUT_PER_FAILURE = 3
 # In attempt timeouts. Failures that together took less, such as one prompt `busy`, add none.
 _FAN_OUT_DELAY_FACTOR = 1 / 6
+_UNCONFIRMED_BRANCH_REASON = (
+    "too few listed nodes confirm that no recovery has abandoned the block of its receipt; "
+    "to accept this node's log, list it alone"
+)
 
 
 @dataclass(frozen=True)
 class _Call:
     # A plain `Future` is the proof of the current epoch, which is the last step of an expiry,
-    # or holds the reason why no call was made.
+    # or the check of a receipt's branch, or holds the reason why no call was made.
     future: "grpc.Future[bytes] | Future[bool]"
     started_at: float
     # If set, this answer depends on the call: the proof, or the trusted validator's identity.
@@ -55,6 +58,8 @@ class Pending(Generic[Result]):
     request: Request[Result]
     started_at: float
     calls: dict[Connection, _Call] = field(default_factory=dict)
+    # The results whose receipts await the check of their branch, by source.
+    unchecked: dict[Connection, Result] = field(default_factory=dict)
     excluded: set[Connection] = field(default_factory=set)
     retry_at: dict[Connection, float] = field(default_factory=dict)
     retry_count: int = 0
@@ -97,17 +102,10 @@ class Dispatcher(Generic[Result]):
         self._unstarted = RequestQueue[Request[Result]]()
         self._pending: dict[int, Pending[Result]] = {}
         self._results: dict[int, Result] = {}
-        # The requests whose receipt was old enough on arrival to be from an abandoned block.
-        self._unchecked: list[tuple[int, Request[Result], Header]] = []
 
     def run_requests(self, requests: Iterable[Request[Result]]) -> list[Result]:
         """Returns the results in the order of `requests`, which is consumed as calls complete."""
         self._unstarted.feed_consumer(requests, self._run_loop, lambda: self._completed.put(None))
-        for index, request, header in self._unchecked:
-            if self._epochs.branch_survey.is_receipt_disputed(header):
-                detail = f"the receipt's block {header.height} is not shown to be in the log"
-                request.last_failure = Unknown(UnknownCause.FALSE_ANSWER, detail)
-                self._results[index] = request.get_fallback_result()
         return [self._results[index] for index in range(len(self._results))]
 
     def _update_timing(self) -> None:
@@ -164,9 +162,14 @@ class Dispatcher(Generic[Result]):
     def _handle_call(self, pending: Pending[Result], connection: Connection) -> None:
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
         try:
-            if (answer := self._read_answer(pending, connection, call, now)) is None:
+            if connection in pending.unchecked:
+                action = self._finish_branch_check(pending, connection, call)
+            elif (answer := self._read_answer(pending, connection, call, now)) is None:
                 return
-            action = request.handle_answer(connection.index, answer)
+            else:
+                action = request.handle_answer(connection.index, answer)
+                if self._start_branch_check(pending, connection, call):
+                    return
             if self._needs_another_proof(call):
                 action = RetryAction.RETRY_LATER
             # A refusal takes one round trip. A late one holds a transfer as silence does.
@@ -204,6 +207,32 @@ class Dispatcher(Generic[Result]):
             pending.excluded.add(connection)
         if action is RetryAction.EXCLUDE_AND_SUSPEND:
             self._suspend_connection(connection, now)
+
+    def _start_branch_check(
+        self, pending: Pending[Result], connection: Connection, call: _Call
+    ) -> bool:
+        """Withholds a result whose receipt may be abandoned, and returns whether it has done so."""
+        result, checker = pending.request.result, self._epochs.receipt_branches
+        if not isinstance(result, Acknowledged | Conflict | Found):
+            return False
+        if checker.is_known_current(header := result.receipt.certified.header):
+            return False
+        pending.unchecked[connection], pending.request.result = result, None
+        check = _Call(checker.start_check(connection, header), call.started_at)
+        self._add_call(pending, connection, check)
+        return True
+
+    def _finish_branch_check(
+        self, pending: Pending[Result], connection: Connection, call: _Call
+    ) -> RetryAction:
+        """Raises `ProofError` if a recovery has abandoned the receipt."""
+        result = pending.unchecked.pop(connection)
+        if call.future.result():
+            pending.request.result = result
+            return RetryAction.EXCLUDE
+        detail = f"{connection.url}: {_UNCONFIRMED_BRANCH_REASON}"
+        pending.request.last_failure = Unknown(UnknownCause.NO_ANSWER, detail)
+        return RetryAction.RETRY_LATER
 
     def _read_answer(
         self, pending: Pending[Result], connection: Connection, call: _Call, now: float
@@ -250,7 +279,9 @@ class Dispatcher(Generic[Result]):
 
     def _advance_request(self, pending: Pending[Result]) -> None:
         request, now = pending.request, time.monotonic()
-        if request.result is not None:
+        # The denials of lagging validators must not overtake a receipt that is being checked.
+        awaits_check = pending.unchecked and isinstance(request.result, NotYetKnown)
+        if request.result is not None and not awaits_check:
             return self._finish_request(pending, request.result, now)
         if now >= pending.started_at + self._timeout_s or len(pending.excluded) == len(
             self._connections
@@ -327,13 +358,11 @@ class Dispatcher(Generic[Result]):
 
     def _finish_request(self, pending: Pending[Result], result: Result, now: float) -> None:
         self._results[pending.index] = result
-        header = pending.request.header
-        if header and self._epochs.branch_survey.may_precede_recovery(header):
-            self._unchecked.append((pending.index, pending.request, header))
         del self._pending[pending.index]
         self._unstarted.record_result()
         for connection, call in pending.calls.items():
-            if call.future.cancel() and self._is_overdue(call, now):
+            has_answered = connection in pending.unchecked
+            if call.future.cancel() and not has_answered and self._is_overdue(call, now):
                 self._suspend_connection(connection, now)
 
     def _suspend_connection(

@@ -18,6 +18,7 @@ from ._connection import Connection, get_response
 from ._hedging import FETCH_ERRORS, start_thread
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
+from ._receipt_branch import ReceiptBranchChecker
 from .network import get_fault_count
 
 _OBSERVER_INDEX = 2**32 - 1
@@ -38,6 +39,7 @@ class EpochProver:
     def __init__(self, membership: Membership, connections: Sequence[Connection]) -> None:
         self.membership = membership
         self.branch_survey = BranchSurvey(membership, connections)
+        self.receipt_branches = ReceiptBranchChecker(membership, self.branch_survey, connections)
         self._connections = connections
         self._lock = threading.Lock()
         self._proof_lock = threading.Lock()

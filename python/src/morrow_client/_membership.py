@@ -64,7 +64,7 @@ class Membership:
         self._lock = threading.Lock()
 
     def is_outdated_by(self, header: Header) -> bool:
-        return header.view >> _VIEW_BITS > self.latest.epoch
+        return get_epoch(header) > self.latest.epoch
 
     def apply_handover(self, handover: bytes, min_epoch: int) -> None:
         """Raises `FormatError` or `ProofError` unless `handover` proves at least `min_epoch`."""
@@ -100,6 +100,10 @@ class Membership:
     def _is_abandoned(self, height: int, recoveries: Recoveries) -> bool:
         is_excluded = excludes_block(self._recoveries, height, recoveries)
         return is_excluded and not is_branch_evicted(self._recoveries, height)
+
+
+def get_epoch(header: Header) -> int:
+    return header.view >> _VIEW_BITS
 
 
 def _decode_configuration(configuration: bytes) -> Configuration:

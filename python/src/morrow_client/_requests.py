@@ -11,7 +11,6 @@ from ._connection import decode_receipt
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .errors import ProofError
-from .header import Header
 from .outcome import (
     Acknowledged,
     Conflict,
@@ -40,9 +39,6 @@ class RetryAction(Enum):
 
 class Request(ABC, Generic[Result]):
     """One submission or lookup. It has ended once `result` is set."""
-
-    # The header of the receipt in `result`.
-    header: Header | None = None
 
     def __init__(
         self,
@@ -95,7 +91,6 @@ class Request(ABC, Generic[Result]):
         ):
             raise ProofError("the receipt is for another sender or id")
         receipt.verify(self._network)
-        self.header = receipt.certified.header
         return receipt
 
     def _record_expiry(self, validator: int) -> None:

@@ -1,17 +1,15 @@
 //! Finds the branch that the listed nodes are on. The certificates of blocks that a recovery has
 //! abandoned stay valid, so no single source can show that an old block is still in the log.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use morrow_crypto::CertificateVerifier;
 use morrow_types::{
-    BranchPosition, Handover, Height, LogHeader, Network, RecoveryHistory, get_fault_count,
-    hash_lane_indexes,
+    BranchPosition, Handover, Height, Network, RecoveryHistory, get_fault_count, hash_lane_indexes,
 };
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::headers::{HeaderSource, REQUEST_TIMEOUT};
@@ -54,22 +52,6 @@ pub struct BranchSurvey {
     nodes: HeaderSource,
     /// Surveys without a result leave it unchanged.
     latest: watch::Sender<Option<SurveyResult>>,
-    /// Locked during a check of receipts, so that concurrent checks share their requests.
-    receipt_cache: Mutex<ReceiptCache>,
-}
-
-#[derive(Default)]
-struct ReceiptCache {
-    /// When a survey for a receipt last ended without a result.
-    failed_at: Option<Instant>,
-    /// A header that is known to be on each branch, by branch id.
-    headers: BTreeMap<u64, LogHeader>,
-}
-
-/// Returns whether the block with `header` is old enough for a recovery to have abandoned it.
-pub(super) fn may_precede_recovery(network: &Network, header: &LogHeader) -> bool {
-    Duration::from_millis(header.timestamp_ms.abs_diff(get_unix_ms()))
-        > get_survey_lifetime(network)
 }
 
 /// Returns the time in which a recovery can go unnoticed. Validators wait 30Δ before one.
@@ -97,7 +79,6 @@ impl BranchSurvey {
                 connectors,
             },
             latest: watch::Sender::default(),
-            receipt_cache: Mutex::default(),
         }
     }
 
@@ -106,14 +87,22 @@ impl BranchSurvey {
         Some(self.latest.borrow().as_ref()?.recoveries.clone())
     }
 
+    /// Like [`Self::get_recoveries`], if that result is recent and covers `height`.
+    pub(super) fn get_confirmed_recoveries(
+        &self,
+        network: &Network,
+        height: Height,
+    ) -> Option<RecoveryHistory> {
+        let lifetime = get_survey_lifetime(network);
+        (self.latest.borrow().as_ref())
+            .filter(|it| height <= it.max_height && it.ended_at.elapsed() <= lifetime)
+            .map(|it| it.recoveries.clone())
+    }
+
     /// Surveys the nodes, unless a recent result covers `height`. Returns whether one then does.
     /// `network` has the parameters of the latest known epoch.
     pub async fn confirm_height(&self, network: &Network, height: Height) -> bool {
-        let lifetime = get_survey_lifetime(network);
-        let is_confirmed = || {
-            (self.latest.borrow().as_ref())
-                .is_some_and(|it| height <= it.max_height && it.ended_at.elapsed() <= lifetime)
-        };
+        let is_confirmed = || self.get_confirmed_recoveries(network, height).is_some();
         // Concurrent calls share no lock, because a follower's read can stay unpolled for any time.
         if !is_confirmed()
             && let Some(result) = self.survey_nodes(network).await
@@ -151,55 +140,6 @@ impl BranchSurvey {
         } else {
             BlockStatus::Current
         }
-    }
-
-    /// Returns whether a recovery that the nodes show may have abandoned the block of a receipt with
-    /// the verified `header`. Above a recovery, a node must prove the block's branch.
-    pub(super) async fn is_receipt_disputed(&self, network: &Network, header: &LogHeader) -> bool {
-        if self.nodes.connectors.len() == 1 || !may_precede_recovery(network, header) {
-            return false;
-        }
-        let mut cache = self.receipt_cache.lock().await;
-        if (cache.failed_at).is_none_or(|it| it.elapsed() > get_survey_lifetime(network))
-            && !self.confirm_height(network, Height(0)).await
-        {
-            cache.failed_at = Some(Instant::now());
-        }
-        let recoveries = self.get_recoveries().unwrap_or_default();
-        if recoveries.iter_heights().all(|it| header.height <= it) {
-            return false;
-        }
-        // An abandoned block precedes every block of the branch that has replaced it.
-        let follows_header = |known: &LogHeader| {
-            header == known
-                || (header.height > known.height
-                    && header.view > known.view
-                    && header.timestamp_ms > known.timestamp_ms)
-        };
-        let branch_id = recoveries.get_branch_id(header.height);
-        if cache.headers.get(&branch_id).is_some_and(follows_header) {
-            return false;
-        }
-        let (genesis, verifier) = (&self.nodes.network, &*self.nodes.verifier);
-        let mut answers = (self.nodes)
-            .hedge_requests(|it| it.fetch_first_chunk(Some(header.height), genesis, verifier));
-        while let Some(answer) = answers.next().await {
-            if let Ok(chunk) = answer
-                && hash_lane_indexes(&chunk.lane_indexes) == chunk.certified.header.lanes_digest
-            {
-                let served = chunk.certified.header;
-                let block = BranchPosition::from_block(genesis, &served, &chunk.lane_indexes);
-                if recoveries.includes_block(&block) {
-                    cache.headers.insert(branch_id, served);
-                    return served != *header;
-                }
-                // The block can also follow a recovery that is later than the survey.
-                if served == *header {
-                    return recoveries.excludes_block(&block);
-                }
-            }
-        }
-        true
     }
 
     fn excludes_block(&self, block: &BranchPosition) -> bool {

@@ -9,7 +9,6 @@ use morrow_crypto::{CertificateVerifier, PublicKey};
 use morrow_types::{MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::branch_survey::may_precede_recovery;
 use super::driver::{Command, Completion, Driver};
 use super::epoch_tracker::EpochTracker;
 use super::headers::HeaderSource;
@@ -254,22 +253,9 @@ impl Client {
         let created_ms = transfer.to_ref().get_id().get_created_ms();
         let end_ms = *self.shared.network.get_id_range(created_ms).end();
         let block_time = self.shared.block_time.clone();
-        let epochs = self.shared.epochs.clone();
         let callback = move |outcome, attempts| {
             if matches!(outcome, Outcome::Expired) {
                 block_time.record_expiry(end_ms);
-            }
-            if let Outcome::Acknowledged(receipt) | Outcome::Conflict(receipt) = &outcome
-                && may_precede_recovery(&epochs.get_network(), &receipt.certified.header)
-            {
-                let header = receipt.certified.header;
-                tokio::spawn(async move {
-                    match epochs.is_receipt_disputed(&header).await {
-                        true => callback(Outcome::Unknown(UnknownCause::NoAnswer), attempts),
-                        false => callback(outcome, attempts),
-                    }
-                });
-                return;
             }
             callback(outcome, attempts);
         };

@@ -12,15 +12,14 @@ use std::time::Duration;
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{
-    BranchPosition, Configuration, Height, LogHeader, Network, ValidatorIndex, get_quorum,
-};
+use morrow_types::{BranchPosition, Configuration, Height, Network, ValidatorIndex, get_quorum};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::branch_survey::BranchSurvey;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
+use super::receipt_branch::ReceiptBranches;
 use super::status_quorum::{StatusQuorum, StatusReport};
 use super::target::Target;
 use super::{CALL_TIMEOUT, ClientError, Connector};
@@ -43,6 +42,7 @@ pub(super) struct EpochTracker {
     /// With the position of its handover. `None` until a node has provided genesis or a handover.
     latest: Mutex<Option<(Arc<Configuration>, BranchPosition)>>,
     pub branch_survey: Arc<BranchSurvey>,
+    pub receipt_branches: ReceiptBranches,
     /// Whether a handover has arrived, or a member has contradicted `latest`, since the last survey.
     needs_survey: AtomicBool,
     fetch_lock: tokio::sync::Mutex<()>,
@@ -59,6 +59,7 @@ impl EpochTracker {
         );
         Self {
             branch_survey: Arc::new(survey),
+            receipt_branches: ReceiptBranches::default(),
             needs_survey: AtomicBool::new(false),
             headers,
             indexes,
@@ -126,13 +127,6 @@ impl EpochTracker {
             network.parameters = latest.change.parameters;
         }
         network
-    }
-
-    /// Calls [`BranchSurvey::is_receipt_disputed`] with the parameters of the latest known epoch.
-    pub async fn is_receipt_disputed(&self, header: &LogHeader) -> bool {
-        let network = self.get_network();
-        // The future is large and rarely needs its requests.
-        Box::pin(self.branch_survey.is_receipt_disputed(&network, header)).await
     }
 
     /// Returns the time without an answer to a unary call after which more validators are asked.

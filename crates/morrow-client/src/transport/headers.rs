@@ -18,7 +18,7 @@ use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
 const MIN_RECENT_AGE_MS: u64 = 2000;
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the other nodes are awaited once f + 1 have pruned a block.
-const PRUNED_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const PRUNED_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of validators that have been asked doubles after each such delay.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 

@@ -1,9 +1,8 @@
 //! Lists one sender's transfers without downloading blocks.
 //!
-//! One validator or observer, the *source*, sends the receipts of a range of the log. They prove
-//! that it invented nothing, unless a recovery has abandoned their blocks, which is checked too.
-//! If f + 1 members count as many transfers in that range, one of them is honest, so the source
-//! omitted nothing either.
+//! One validator or observer, the *source*, sends the receipts of a range of the log. If their
+//! blocks are on the current branch, it invented nothing. If f + 1 members count as many transfers
+//! in that range, one of them is honest, so the source omitted nothing either.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -93,7 +92,7 @@ impl TransferLister {
         Err(ClientError::UnconfirmedListing)
     }
 
-    /// Returns `None` if the source is proven to have omitted a transfer, or lists a disputed one.
+    /// Returns `None` if the source is proven to have omitted a transfer.
     async fn try_next_source(
         &mut self,
         start: LogPosition,
@@ -119,33 +118,15 @@ impl TransferLister {
         let Some((index, (page, origin))) = run_hedged(calls, record_failure).await else {
             return Err(error.unwrap_or(ClientError::UnconfirmedListing));
         };
-        let result = match self.has_disputed_receipt(&page).await {
-            true => Ok(false),
-            false => {
-                self.confirm_page(start, &page, (sources[index].index, origin))
-                    .await
-            }
-        };
+        let result = self
+            .confirm_page(start, &page, (sources[index].index, origin))
+            .await;
         // A source that lies or lags loses its turn. So does each one during a long catch-up.
         let is_current = get_header(&page)
             .is_some_and(|it| is_recent(&self.client.shared.epochs.get_network(), it));
         let step = index + usize::from(!(is_current && matches!(result, Ok(true))));
         self.source_index = (self.source_index + step) % target_count;
         Ok(result?.then_some(page))
-    }
-
-    /// A receipt of an abandoned block could stand in for an omitted one.
-    async fn has_disputed_receipt(&self, page: &TransferPage) -> bool {
-        let mut previous_header = None;
-        for receipt in &page.receipts {
-            let header = &receipt.certified.header;
-            if previous_header.replace(header) != Some(header)
-                && self.client.shared.epochs.is_receipt_disputed(header).await
-            {
-                return true;
-            }
-        }
-        false
     }
 
     /// Asks as many validators as could complete f + 1 confirmations, and all if those are slow.
@@ -253,9 +234,23 @@ async fn read_joined_pages(
         let duration = first_page_at.get_or_insert_with(Instant::now).elapsed();
         if page.is_last || receipts.len() >= MAX_JOINED_RECEIPTS || duration > MAX_JOIN_DURATION {
             (page.transfer_count, page.receipts) = (receipts.len() as u64, receipts);
+            if page.end != start {
+                check_page_branch(&client.shared.epochs, &page).await?;
+            }
             return Ok((page, origin));
         }
     }
+}
+
+/// The receipt of an abandoned block could replace an omitted one without changing the count.
+async fn check_page_branch(epochs: &Arc<EpochTracker>, page: &TransferPage) -> Result<(), String> {
+    let mut headers = Vec::from_iter(page.receipts.iter().map(|it| &it.certified.header));
+    headers.extend(get_header(page));
+    headers.dedup();
+    for header in headers {
+        (epochs.check_header_branch(header).await).require_current(header.height)?;
+    }
+    Ok(())
 }
 
 fn verify_page(

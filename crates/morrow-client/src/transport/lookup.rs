@@ -45,6 +45,8 @@ struct Tally {
     not_yet_known_count: usize,
     cause: Option<UnknownCause>,
     error: Option<ClientError>,
+    /// Why a verified receipt was refused.
+    branch_error: Option<ClientError>,
 }
 
 impl LookupClient {
@@ -110,15 +112,13 @@ impl LookupClient {
             let signer = answer.as_ref().ok().and_then(|(_, signer)| *signer);
             match answer.and_then(|(answer, _)| self.check_answer(answer, sender, id)) {
                 Ok(Answer::Receipt(receipt)) => {
-                    let header = receipt.certified.header;
-                    if !self.epochs.is_receipt_disputed(&header).await {
+                    let header = &receipt.certified.header;
+                    let status = self.epochs.check_header_branch(header).await;
+                    let Err(reason) = status.require_current(header.height) else {
                         return Ok(Lookup::Found(receipt));
-                    }
-                    let reason = format!(
-                        "the receipt's block {} is not shown to be on the current branch",
-                        header.height
-                    );
-                    tally.error = Some(target.connector.create_error(reason));
+                    };
+                    target.set_late(true);
+                    tally.branch_error = Some(target.connector.create_error(reason));
                 }
                 Ok(Answer::Expired) if self.trusted == Some(target.index) => {
                     return Ok(Lookup::Expired);
@@ -191,6 +191,10 @@ impl Tally {
                 has_expiry: true, ..
             } => Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry)),
             Self {
+                branch_error: Some(error),
+                ..
+            }
+            | Self {
                 cause: None,
                 error: Some(error),
                 ..

@@ -18,6 +18,7 @@ mod lag_probe;
 mod listing;
 mod lookup;
 mod membership;
+mod receipt_branch;
 mod resolver;
 mod send_queue;
 mod sender_history;

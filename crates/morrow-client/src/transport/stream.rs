@@ -7,15 +7,16 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use morrow_api::proto::submit_stream_response::Response;
-use morrow_api::{Answer, DecodeError, ExpiryKey, decode_block_receipts, proto};
+use morrow_api::{Answer, BusyReason, DecodeError, ExpiryKey, decode_block_receipts, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::ValidatorIndex;
+use morrow_types::{LogHeader, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
+use super::branch_survey::BlockStatus;
 use super::epoch_tracker::EpochTracker;
 use super::send_queue::SendQueue;
 use super::{Connector, check_identity, describe_error};
@@ -23,6 +24,8 @@ use crate::{Input, SubmitterConfig};
 
 /// Groups of submissions that await the next stream. Further ones are dropped and time out.
 const MAX_QUEUED_REQUESTS: usize = 4096;
+/// Responses whose receipts await the check of their branch. When it is full, the stream is not read.
+const MAX_UNCHECKED_RESPONSES: usize = 1024;
 /// A submission waits for a full connection for 3Δ, and at least this long.
 const MIN_SEND_TIMEOUT: Duration = Duration::from_millis(300);
 /// A stream without any message for this long is reopened on a new connection.
@@ -115,9 +118,39 @@ impl SubmitStream {
             _ = queue.forward_submissions(None) => unreachable!("max_wait is None"),
         };
         queue.restart_waits();
+        let (unchecked_sender, unchecked) = mpsc::channel(MAX_UNCHECKED_RESPONSES);
         tokio::select! {
-            result = self.read_responses(responses, &unanswered_count) => result,
+            result = self.read_responses(responses, &unanswered_count, &unchecked_sender) => result,
             result = self.report_unsent(queue) => result,
+            result = self.check_receipt_branches(unchecked) => result,
+        }
+    }
+
+    /// Reports the receipts of `unchecked` once their blocks are found to be current. Heartbeats
+    /// and the receipts of new blocks do not wait for that.
+    async fn check_receipt_branches(
+        &self,
+        mut unchecked: mpsc::Receiver<Vec<Input>>,
+    ) -> Result<Infallible, StreamError> {
+        loop {
+            let (mut checked, mut status) = (Vec::new(), BlockStatus::Current);
+            for input in unchecked.recv().await.ok_or("the stream has ended")? {
+                // One failure refuses the rest of the response, because each can take seconds.
+                if let (BlockStatus::Current, Some(header)) = (status, get_receipt_header(&input)) {
+                    status = self.epochs.check_header_branch(header).await;
+                }
+                match status {
+                    BlockStatus::Current => checked.push(input),
+                    // The submitter suspends a validator that gives this answer to a submission.
+                    BlockStatus::Abandoned => {
+                        checked.extend(replace_receipts(input, &Answer::NotYetKnown))
+                    }
+                    BlockStatus::Unconfirmed => {
+                        checked.extend(replace_receipts(input, &Answer::Busy(BusyReason::Behind)))
+                    }
+                }
+            }
+            self.send_event(StreamEvent::Inputs(checked)).await?;
         }
     }
 
@@ -138,6 +171,7 @@ impl SubmitStream {
         &self,
         mut responses: tonic::Streaming<proto::SubmitStreamResponse>,
         unanswered_count: &AtomicUsize,
+        unchecked_sender: &mpsc::Sender<Vec<Input>>,
     ) -> Result<Infallible, StreamError> {
         // Each submission has one result, which bounds the work that a validator can cause.
         let count_results = |count: usize| {
@@ -164,7 +198,7 @@ impl SubmitStream {
             if matches!(response, Some(Response::Heartbeat(_)) | None) {
                 limit_heartbeat_rate(&mut heartbeat_due_at).await;
             }
-            let inputs = match response {
+            let mut inputs = match response {
                 Some(Response::Heartbeat(heartbeat)) => {
                     (is_identified, is_ready) = (true, heartbeat.is_ready);
                     let input = self.decode_heartbeat(&heartbeat)?;
@@ -192,6 +226,13 @@ impl SubmitStream {
                 // A kind of message from a newer version.
                 None => continue,
             };
+            let needs_check = |input: &mut Input| {
+                get_receipt_header(input).is_some_and(|it| !self.epochs.is_known_current(it))
+            };
+            let unchecked = Vec::from_iter(inputs.extract_if(.., needs_check));
+            if !unchecked.is_empty() {
+                unchecked_sender.send(unchecked).await?;
+            }
             self.send_event(StreamEvent::Inputs(inputs)).await?;
         }
     }
@@ -262,6 +303,33 @@ impl SubmitStream {
                 .await?;
         }
         Ok(inputs)
+    }
+}
+
+fn get_receipt_header(input: &Input) -> Option<&LogHeader> {
+    match input {
+        Input::Receipts { certified, .. } => Some(&certified.header),
+        Input::Answer {
+            answer: Answer::Receipt(receipt) | Answer::Conflict(receipt),
+            ..
+        } => Some(&receipt.certified.header),
+        _ => None,
+    }
+}
+
+/// Returns one input with `answer` for each receipt of `input`.
+fn replace_receipts(input: Input, answer: &Answer) -> Vec<Input> {
+    let create_input = |from, tag| Input::Answer {
+        from,
+        tag,
+        answer: answer.clone(),
+    };
+    match input {
+        Input::Receipts {
+            from, inclusions, ..
+        } => Vec::from_iter(inclusions.iter().map(|(tag, _)| create_input(from, *tag))),
+        Input::Answer { from, tag, .. } => vec![create_input(from, tag)],
+        _ => Vec::new(),
     }
 }
 

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use morrow_client::{
-    ClientConfig, ClientError, FollowConfig, Follower, Lookup, Outcome, TransferLister, get_unix_ms,
+    Client, ClientConfig, ClientError, FollowConfig, Follower, Lookup, Outcome, TransferLister,
+    get_unix_ms,
 };
 use morrow_types::{Configuration, Height, LogPosition, Transfer};
 
-use crate::support::mock::Behavior::{self, Abandoned, Honest, SlowStatus, Unavailable, Unready};
+use crate::support::mock::Behavior::{
+    self, Abandoned, Honest, LatestBlockOnly, ReceiptReplaying, SlowStatus, Unavailable, Unready,
+};
 use crate::support::mock::MockNetwork;
 use crate::support::sign_transfer;
 
@@ -220,5 +223,106 @@ async fn abandoned_handover_confirms_no_expiry() {
             mock.create_client(config).submit(transfer).await,
             Outcome::Expired
         );
+    }
+}
+
+/// Returns transfers that a recovery has kept and lost, and one of the new branch. The lost block is
+/// higher than that of the new one, and all are older than a survey's lifetime.
+fn append_branched_transfers(mock: &MockNetwork) -> [Transfer; 3] {
+    let (mut log, start_ms) = (mock.log.lock().unwrap(), get_unix_ms() - 60_000);
+    let transfers = [0, 1, 2].map(|serial| sign_transfer(&mock.network, start_ms, serial));
+    log.append_block(start_ms, &transfers[..1]);
+    log.append_block(start_ms + 1, &[]);
+    log.append_block(start_ms + 2, &transfers[1..2]);
+    log.recover_from(Height(1));
+    log.append_block(start_ms + 3, &transfers[2..]);
+    log.append_block(start_ms + 4, &[]);
+    log.append_block(start_ms + 5, &[]);
+    transfers
+}
+
+async fn look_up(client: &Client, transfer: &Transfer) -> Result<Lookup, ClientError> {
+    let transfer = transfer.to_ref();
+    client
+        .get_receipt(transfer.get_sender(), transfer.get_id())
+        .await
+}
+
+#[tokio::test]
+async fn abandoned_receipt_is_refused_in_a_page_of_the_current_branch() {
+    let mock = MockNetwork::start(&[ReceiptReplaying, Honest, Honest, Honest]).await;
+    let [kept, _, new] = append_branched_transfers(&mock);
+    let client = mock.create_client(ClientConfig::default());
+    let mut lister = TransferLister::new(client, kept.to_ref().get_sender());
+    let page = lister
+        .list_page(LogPosition::from_height(Height(1)), false)
+        .await;
+    let listed = Vec::from_iter(page.unwrap().receipts.into_iter().map(|it| it.transfer));
+    assert_eq!(listed, [kept, new]);
+}
+
+#[tokio::test]
+async fn submission_leaves_a_source_of_an_abandoned_receipt() {
+    let mock = MockNetwork::start(&[ReceiptReplaying, Honest, Honest, Honest]).await;
+    let [kept, lost, new] = append_branched_transfers(&mock);
+    let client = mock.create_client(ClientConfig::default());
+    for transfer in [lost, kept, new] {
+        let key = transfer.to_ref().compute_key();
+        let outcome = client.submit(transfer).await;
+        let expected = mock.log.lock().unwrap().find_receipt(key);
+        assert_eq!(Some(outcome), expected.map(Outcome::Acknowledged));
+    }
+}
+
+#[tokio::test]
+async fn lookup_finds_only_the_receipt_that_a_recovery_has_kept() {
+    for other in [Honest, LatestBlockOnly] {
+        let mock = MockNetwork::start(&[ReceiptReplaying, other, other, other]).await;
+        let [kept, lost, _] = append_branched_transfers(&mock);
+        let client = mock.create_client(ClientConfig::default());
+        assert_eq!(look_up(&client, &lost).await.unwrap(), Lookup::NotYetKnown);
+        assert!(matches!(
+            look_up(&client, &kept).await,
+            Ok(Lookup::Found(_))
+        ));
+    }
+}
+
+#[tokio::test]
+async fn old_receipt_needs_a_survey_unless_one_node_is_listed() {
+    let mut mock = MockNetwork::start(&[Unready, Unavailable, Unavailable, Unavailable]).await;
+    let [kept, ..] = append_branched_transfers(&mock);
+    let result = look_up(&mock.create_client(ClientConfig::default()), &kept).await;
+    assert!(result.unwrap_err().to_string().contains("list it alone"));
+    mock.nodes.nodes.truncate(1);
+    let result = look_up(&mock.create_client(ClientConfig::default()), &kept).await;
+    assert!(matches!(result, Ok(Lookup::Found(_))));
+}
+
+#[tokio::test]
+async fn listing_needs_no_request_per_receipt() {
+    const BLOCK_COUNT: usize = 100;
+    for has_recovery in [false, true] {
+        let mock = MockNetwork::start(&[Honest; 4]).await;
+        append_old_blocks(&mock, 2);
+        if has_recovery {
+            recover_from(&mock, 1);
+        }
+        let times_ms = (get_unix_ms() - 60_000..).take(BLOCK_COUNT);
+        let transfers = Vec::from_iter(
+            times_ms
+                .clone()
+                .map(|it| sign_transfer(&mock.network, it, 0)),
+        );
+        for (timestamp_ms, block) in times_ms.zip(transfers.chunks(1)) {
+            mock.log.lock().unwrap().append_block(timestamp_ms, block);
+        }
+        let client = mock.create_client(ClientConfig::default());
+        let mut lister = TransferLister::new(client, transfers[0].to_ref().get_sender());
+        let page = lister
+            .list_page(LogPosition::from_height(Height(1)), false)
+            .await;
+        assert_eq!(page.unwrap().receipts.len(), BLOCK_COUNT);
+        assert!(mock.count_calls(0) < BLOCK_COUNT / 2);
     }
 }

@@ -72,6 +72,10 @@ pub enum Behavior {
     },
     /// It serves the blocks and the receipts from before the latest recovery.
     AbandonedReceipts,
+    /// It serves an abandoned receipt, also in place of the last one of a list, and sends no block.
+    ReceiptReplaying,
+    /// It serves every receipt, but refuses to stream any block before the latest.
+    LatestBlockOnly,
 }
 
 #[derive(Clone)]
@@ -234,6 +238,7 @@ impl MockValidator {
                 .filter_map(|block| block.get_receipt(0))
                 .find(|receipt| receipt.transfer.to_ref().compute_key() == key)
                 .map_or(Answer::NotYetKnown, Answer::Receipt),
+            (Behavior::ReceiptReplaying, None) => Answer::Receipt(log.get_abandoned_receipt()),
             (Behavior::Stalling, _) => Answer::NotYetKnown,
             (behavior, Some(mut receipt)) => {
                 receipt.certified.header.first_sequence += u64::from(behavior == Behavior::Forging);
@@ -369,6 +374,9 @@ impl Validator for MockValidator {
                 drop(receipts.pop())
             }
             Behavior::Repeating => *receipts.last_mut().unwrap() = receipts[0].clone(),
+            Behavior::ReceiptReplaying => {
+                *receipts.last_mut().unwrap() = self.log.lock().unwrap().get_abandoned_receipt()
+            }
             Behavior::Forging => receipts[0].certified.header.first_sequence += 1,
             Behavior::Pruned => return Err(Status::out_of_range("the block was pruned")),
             _ => {}
@@ -398,13 +406,19 @@ impl Validator for MockValidator {
         request: Request<proto::StreamBlocksRequest>,
     ) -> Result<Response<Self::StreamBlocksStream>, Status> {
         self.accept_call().await?;
-        if self.behavior == Behavior::Pruned {
+        let is_old = || request.get_ref().from_height < self.list_blocks().len() as u64;
+        if self.behavior == Behavior::Pruned
+            || (self.behavior == Behavior::LatestBlockOnly && is_old())
+        {
             return Err(Status::out_of_range("the block was pruned"));
         }
         let (sender, receiver) = mpsc::channel(1);
         let (validator, request) = (self.clone(), request.into_inner());
         tokio::spawn(async move {
-            if validator.behavior == Behavior::Isolated {
+            if matches!(
+                validator.behavior,
+                Behavior::Isolated | Behavior::ReceiptReplaying
+            ) {
                 return sender.closed().await;
             }
             for height in request.from_height..=request.to_height.unwrap_or(u64::MAX) {

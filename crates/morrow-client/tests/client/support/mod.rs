@@ -144,6 +144,11 @@ impl TestLog {
         self.blocks[block_index].get_receipt(position)
     }
 
+    /// Returns the last receipt of the log before the latest recovery.
+    pub fn get_abandoned_receipt(&self) -> Receipt {
+        self.previous_blocks.last().unwrap().get_receipt(0).unwrap()
+    }
+
     pub fn count_transfers(&self) -> usize {
         self.positions.len()
     }
