@@ -122,6 +122,11 @@ impl MemoryDisk {
         self.lock().capacity_bytes = capacity_bytes;
     }
 
+    /// Limits the number of files. A creation past the limit fails with `ENOSPC`.
+    pub fn set_inode_limit(&self, file_count: usize) {
+        self.lock().inode_limit = Some(file_count);
+    }
+
     /// Sets a limit that the free space does not show, like a user quota. A write past it fails with `EDQUOT`.
     pub fn set_quota(&self, quota_bytes: u64) {
         self.lock().quota_bytes = Some(quota_bytes);

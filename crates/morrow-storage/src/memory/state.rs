@@ -75,6 +75,7 @@ pub(super) struct State {
     pub generation: u64,
     pub capacity_bytes: Option<u64>,
     pub quota_bytes: Option<u64>,
+    pub inode_limit: Option<usize>,
     pub operation_count: u64,
     pub sync_count: u64,
     /// The number of the operation that fails.
@@ -119,6 +120,9 @@ impl Disk for MemoryDisk {
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut state = self.lock();
+        if (state.inode_limit).is_some_and(|limit| state.volume.names.len() >= limit) {
+            return Err(Errno::NOSPC.into());
+        }
         state.start_operation(false)?;
         let volume = &mut state.volume;
         if volume.names.contains_key(name) {

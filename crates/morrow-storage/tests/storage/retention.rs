@@ -358,6 +358,16 @@ fn start_with_a_retention_period_frees_a_full_quota() {
     check_start_without_space(|disk| disk.set_quota(disk.get_used_bytes()));
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_start_with_a_retention_period_frees_a_volume_without_a_free_inode() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(42, 10, 10_000));
+    disk.set_inode_limit(disk.list_files().unwrap().len());
+    assert!(open_disk(&disk, create_options(0)).is_ok(), "known issue");
+}
+
 fn check_start_without_space(limit_space: fn(&morrow_storage::MemoryDisk)) {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, create_small_options()).unwrap();
