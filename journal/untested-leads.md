@@ -4,14 +4,14 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 
 | Area | Suspicion |
 |---|---|
-| Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. |
-| Recovery | An observer whose last block is 16 recoveries old may be told that it is abandoned, if its sources have pruned the blocks between. `reconcile` may refuse two archives that are that far apart in one command. A copy that was made after a SIGTERM during a start once did not count as stopped cleanly. |
-| Payments | A killed conversion of a state file of 0.2.0 was seen to leave temporary copies, which no later run deletes. `'INV-1001` may be paid again without its quote after a restore. |
+| Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. The unit's `PrivateDevices` may hide a TPM from the sealing command. |
+| Recovery | In a move without a flag after an earlier recovery, a finalization without a receipt that at most f validators hold may lack witnesses, so that its holders exit. A validator that lags beyond the retention period needs 16 refusals before it skips, which may explain one stall of 5.3 s of a bare quorum. |
+| Payments | An attempt that is pending in a backup from before the first gateway may get no stored receipt. A stale node's abandoned header may make a good state file refused. A SIGTERM just after a reload may skip the gateway's last read of the log. |
 | Clients | With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
-| Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. No test in `spreading.rs` fails without `shed_excess`. |
+| Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. |
 | Latency | On an overloaded machine, builds without link-time optimization had up to five times the median of 0.3.0. On an idle one, equal builds were equal. |
-| Storage | The transfer of the sender index has met liars only in a property test. |
-| API | Java's gRPC and Envoy have not met the header filter. 16,384 anonymous gateway connections took 0.6 to 1.6 GB. |
+| Storage | The transfer of the sender index has met liars only in a property test. Read errors during a start may set the sender index of pruned blocks aside permanently. An interrupted `archive export` may leave a temporary file. |
+| API | Java's gRPC and Envoy have not met the header filter. 16,384 anonymous gateway connections took 0.6 to 1.6 GB. A departed `--token-member` may still read `/metrics`. |
 
 These were refuted:
 

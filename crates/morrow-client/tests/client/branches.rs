@@ -300,6 +300,17 @@ async fn old_receipt_needs_a_survey_unless_one_node_is_listed() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_only_listed_node_cannot_replay_an_abandoned_receipt() {
+    let mut mock = MockNetwork::start(&[ReceiptReplaying, Honest, Honest, Honest]).await;
+    let [_, lost, _] = append_branched_transfers(&mock);
+    mock.nodes.nodes.truncate(1);
+    let result = look_up(&mock.create_client(ClientConfig::default()), &lost).await;
+    let is_found = matches!(result, Ok(Lookup::Found(_)));
+    assert!(!is_found, "known issue: the lost transfer was found");
+}
+
+#[tokio::test]
 async fn listing_needs_no_request_per_receipt() {
     const BLOCK_COUNT: usize = 100;
     for has_recovery in [false, true] {
