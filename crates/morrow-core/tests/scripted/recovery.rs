@@ -948,6 +948,137 @@ fn recovery_that_a_finalization_has_blocked_ends_without_the_vote_logs_of_its_vo
     }
 }
 
+fn find_recovery_vote_view(cluster: &Cluster, index: usize) -> Option<View> {
+    let votes = cluster.list_votes(index);
+    (votes.iter().filter_map(|vote| vote.get_view())).find(|view| view.has_recovery_since(View(0)))
+}
+
+fn has_sequenced(cluster: &Cluster, index: usize, height: Height) -> bool {
+    (cluster.nodes[index].events.iter())
+        .any(|event| matches!(event, Event::Sequenced { header, .. } if header.height == height))
+}
+
+/// Validator 4 of 5 votes for a recovery and misses its certificates. The others finalize the next
+/// block, and validator 2 crashes before its stored vote is delivered. Validator 4 stays cut off.
+fn miss_recovery_certificates(moved_indexes: Range<usize>) -> (Cluster, Receipt) {
+    let mut cluster = start_validators(5);
+    let receipt = order_transfer(&mut cluster);
+    let height = cluster.get_status(4).durable_height;
+    (moved_indexes.clone()).for_each(|index| stop_and_copy(&mut cluster, index));
+    moved_indexes.for_each(|index| cluster.start(index));
+    let is_stored_vote =
+        |it: &Message| matches!(it, Message::Vote(vote) if vote.subject.get_view().is_none());
+    cluster.set_filter(move |from, to, message| match message {
+        _ if from == 2 && is_stored_vote(message) => false,
+        Message::Vote(_) => to != 4 || from < 2,
+        Message::Certificate(_) | Message::Propose { .. } => to != 4,
+        _ => true,
+    });
+    cluster.run_until(|it| (0..4).all(|index| find_recovery_vote_view(it, index).is_some()));
+    cluster.set_filter(move |from, to, message| {
+        from != 4 && to != 4 && !(from == 2 && is_stored_vote(message))
+    });
+    cluster.run_until(|it| has_sequenced(it, 0, height.plus(1)));
+    cluster.cut_power(2);
+    cluster.run_for(8000);
+    assert!(find_recovery_vote_view(&cluster, 4) > Some(cluster.get_status(4).view));
+    assert_eq!(cluster.get_status(0).durable_height, height);
+    (cluster, receipt)
+}
+
+fn check_blocks_resume_without_validator_2(cluster: &mut Cluster, before: Receipt) {
+    cluster.heal();
+    let height = cluster.get_status(0).durable_height;
+    cluster.run_until(|it| it.get_status(0).durable_height > height);
+    let transfers = [before.transfer, wait_for_new_blocks(cluster).transfer];
+    for index in [0, 1, 3, 4] {
+        assert_eq!(cluster.read_log(index), transfers);
+        assert!(!has_diverged(cluster, index));
+        let votes = cluster.list_votes(index);
+        assert!(!(votes.iter()).any(|vote| votes.iter().any(|it| it.conflicts_with(vote))));
+    }
+}
+
+#[test]
+fn voter_that_missed_the_recovery_certificates_sequences_the_next_block() {
+    for has_restart in [false, true] {
+        let (mut cluster, before) = miss_recovery_certificates(0..2);
+        if has_restart {
+            cluster.cut_power(4);
+            cluster.start(4);
+        }
+        check_blocks_resume_without_validator_2(&mut cluster, before);
+    }
+}
+
+#[test]
+fn copy_that_missed_the_recovery_certificates_resumes_voting() {
+    let (mut cluster, before) = miss_recovery_certificates(0..5);
+    check_blocks_resume_without_validator_2(&mut cluster, before);
+}
+
+#[test]
+fn recovery_voter_sequences_a_child_only_if_its_parent_view_reaches_the_vote() {
+    for is_parent_recovered in [false, true] {
+        let (mut cluster, _) = miss_recovery_certificates(0..2);
+        let height = cluster.get_status(4).durable_height;
+        let recovery_view = find_recovery_vote_view(&cluster, 4).unwrap();
+        let child = (cluster.sent.iter()).find_map(|(_, _, message)| match message {
+            Message::Propose { proposal, .. } if proposal.parent_view == recovery_view => {
+                Some(Proposal::clone(proposal))
+            }
+            _ => None,
+        });
+        let child = Proposal {
+            parent_view: recovery_view.minus(u64::from(!is_parent_recovered)),
+            cut: Vec::new(),
+            ..child.unwrap()
+        };
+        let finalization = cluster.certify(Subject::Finalize {
+            view: child.view,
+            proposal: child.compute_digest(),
+        });
+        for sender in 0..2 {
+            cluster.inject(sender, 4, Message::Certificate(Arc::clone(&finalization)));
+        }
+        cluster.run_for(100);
+        cluster.inject(0, 4, Message::Proposal(Arc::new(child)));
+        cluster.run_for(1000);
+        assert_eq!(
+            has_sequenced(&cluster, 4, height.plus(1)),
+            is_parent_recovered
+        );
+    }
+}
+
+#[test]
+fn finalization_of_an_old_view_does_not_hide_a_missed_recovery() {
+    let (mut cluster, before) = miss_recovery_certificates(0..2);
+    let subject = Subject::Finalize {
+        view: cluster.get_status(4).view,
+        proposal: morrow_crypto::Digest::ZERO,
+    };
+    for sender in 0..2 {
+        cluster.inject(sender, 4, Message::Certificate(cluster.certify(subject)));
+    }
+    cluster.run_until(|it| it.list_certified(4).contains(&subject));
+    check_blocks_resume_without_validator_2(&mut cluster, before);
+}
+
+#[test]
+fn durability_certificate_without_a_block_does_not_hide_a_missed_recovery() {
+    let (mut cluster, before) = miss_recovery_certificates(0..2);
+    let mut votes = cluster.list_votes(0).into_iter();
+    let subject = votes.rfind(|it| matches!(it, Subject::Stored { .. }));
+    cluster.inject(
+        2,
+        4,
+        Message::Certificate(cluster.certify(subject.unwrap())),
+    );
+    cluster.run_until(|it| it.get_status(4).network_height > it.get_status(4).durable_height);
+    check_blocks_resume_without_validator_2(&mut cluster, before);
+}
+
 fn move_network(cluster: &mut Cluster) {
     (0..4).for_each(|index| stop_and_copy(cluster, index));
     (0..4).for_each(|index| cluster.start(index));
