@@ -9,11 +9,12 @@ A reload built its client as the start does, which requires an answer from some 
 
 ## Fix
 
-A reload waits up to 1 s for each next answer, logs the failures, and keeps every node. The URLs cannot have changed since the start.
+If no `--node` answers, a reload applies the tokens and the server certificate, keeps the previous client, and sets `reload_failed`. The URLs cannot have changed since the start.
+The first fix [also replaced the client](bug-reload-adopts-rejected-certificate.md).
 
 ## Cost
 
-A reload also applies a client certificate that the validator does not admit yet, as it does with `--nodes`.
+A client certificate that is renewed during an outage needs another SIGHUP afterwards.
 
 ## Test
 

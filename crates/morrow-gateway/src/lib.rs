@@ -114,6 +114,20 @@ impl Server {
         Ok(())
     }
 
+    /// Returns the client that is in use.
+    pub fn get_client(&self) -> Client {
+        self.get_gateway().client.clone()
+    }
+
+    /// Reports that the latest reload has applied everything but a new client.
+    pub fn report_client_reload_failure(&self, error: &anyhow::Error) {
+        self.get_gateway().metrics.reload_failed.set(1);
+        tracing::error!(
+            error = format!("{error:#}"),
+            "cannot reload the client certificates; keeping the previous ones"
+        );
+    }
+
     /// Serves `listener` until `stop` completes, and then lets the requests in progress finish.
     pub async fn serve_requests(&self, listener: TcpListener, stop: impl Future) -> Result<()> {
         let max_connection_count = server::reserve_descriptors()?;

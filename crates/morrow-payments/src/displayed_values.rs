@@ -19,6 +19,7 @@ pub fn list_displayed_values(text: &str) -> BTreeSet<String> {
         format_quantity(text),
         format_grouped_quantity(text),
         format_exponential(text),
+        format_negative_decimal(text),
     ];
     // A time is a binary fraction of a day, so a tie can round either way.
     let times = [
@@ -34,7 +35,33 @@ pub fn list_displayed_values(text: &str) -> BTreeSet<String> {
         .into_iter()
         .chain(times.into_iter().flatten())
         .flatten()
+        .chain(list_rounded_exponentials(text).into_iter().flatten())
         .collect()
+}
+
+/// Gnumeric rounds a negative decimal to seven digits, which fill a cell.
+fn format_negative_decimal(text: &str) -> Option<String> {
+    let [number, separator] = capture_groups(get_regex!(r"^-([0-9]+([.,])[0-9]+)$"), text)?;
+    let rounded: f64 = format!("{:.6e}", parse_for_rounding(number)?)
+        .parse()
+        .ok()?;
+    Some(format!("-{rounded}").replace('.', separator))
+}
+
+/// Gnumeric rounds a mantissa to the width that its exponent leaves, which can exceed an `f64`.
+fn list_rounded_exponentials(text: &str) -> Option<Vec<String>> {
+    let pattern = get_regex!(r"^(-?)([0-9]+([.,])[0-9]+)e-([0-9]{1,4})$");
+    let [sign, mantissa, separator, exponent] = capture_groups(pattern, text)?;
+    let mut values = Vec::new();
+    for precision in 1..=5 {
+        let rounded = format!("{:.precision$e}", parse_for_rounding(mantissa)?);
+        let (padded, shift) = rounded.split_once('e')?;
+        let exponent = exponent.parse::<i32>().ok()? - shift.parse::<i32>().ok()?;
+        for digits in [padded, padded.trim_end_matches('0').trim_end_matches('.')] {
+            values.push(format!("{sign}{digits}e-{exponent:02}").replace('.', separator));
+        }
+    }
+    Some(values)
 }
 
 fn capture_groups<'a, const N: usize>(regex: &regex::Regex, text: &'a str) -> Option<[&'a str; N]> {
@@ -105,7 +132,7 @@ fn format_fraction(text: &str, max_denominator: u8) -> Option<String> {
 /// Rounds a percentage or an amount with a currency symbol to two decimals.
 fn format_quantity(text: &str) -> Option<String> {
     get_regex!(r"[%\p{Sc}]").find(text)?;
-    let pattern = get_regex!(r"^(.*?)([0-9]+([.,])[0-9]+)([^0-9]*)$");
+    let pattern = get_regex!(r"^((?:\p{L}{1,2}\$)?[^\p{L}]*?)([0-9]+([.,])[0-9]+)([^0-9]*)$");
     let [prefix, number, separator, suffix] = capture_groups(pattern, text)?;
     let value = parse_for_rounding(number)?;
     let number = match prefix.contains(|it: char| it.is_ascii_digit()) {

@@ -68,6 +68,16 @@ pub struct ConnectionArguments {
     genesis: Option<PathBuf>,
 }
 
+/// The context of the error that follows valid files if every `--node` has failed.
+#[derive(Debug)]
+pub struct NoNodeAnswers;
+
+impl std::fmt::Display for NoNodeAnswers {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("no --node is usable")
+    }
+}
+
 impl NodeArguments {
     /// Returns at least one connector, the preferred one first.
     pub fn get_connectors(&self) -> Result<Vec<Connector>> {
@@ -170,14 +180,10 @@ impl NodeArguments {
         Ok(list)
     }
 
-    /// Returns a connector for each distinct `--node`. With `requires_answer`, it fails if none answers
-    /// in `network`. A node that does not answer is kept, because it may return. Observers, which take
-    /// no submissions, come last.
-    async fn check_nodes(
-        &self,
-        network: &Network,
-        requires_answer: bool,
-    ) -> Result<Vec<Connector>> {
+    /// Returns a connector for each distinct `--node`, and fails if none answers in `network`. A
+    /// node that does not answer is kept, because it may return. Observers, which take no
+    /// submissions, come last.
+    async fn check_nodes(&self, network: &Network) -> Result<Vec<Connector>> {
         let (mut connectors, mut urls) = (self.get_connectors()?, BTreeSet::new());
         connectors.retain(|connector| urls.insert(connector.get_url().to_owned()));
         let mut calls = JoinSet::new();
@@ -186,7 +192,7 @@ impl NodeArguments {
         }
         let (mut identified, mut last_error) = (BTreeMap::new(), None);
         loop {
-            let limit = if requires_answer && identified.is_empty() {
+            let limit = if identified.is_empty() {
                 Duration::MAX
             } else {
                 STATUS_GRACE_PERIOD
@@ -204,7 +210,7 @@ impl NodeArguments {
             }
         }
         if let Some(error) = last_error {
-            ensure!(!requires_answer || !identified.is_empty(), error);
+            ensure!(!identified.is_empty(), error.context(NoNodeAnswers));
             tracing::warn!("{error:#}");
         }
         connectors.sort_by_key(|connector| identified.get(connector.get_url()) == Some(&true));
@@ -229,16 +235,7 @@ impl ConnectionArguments {
     }
 
     /// Builds a client whose preferred validator is the one that the flags name first.
-    pub async fn connect(&self, config: ClientConfig) -> Result<Client> {
-        self.create_client(config, true).await
-    }
-
-    /// Like [`Self::connect`]. Without `requires_answer`, it also succeeds while every `--node` is down.
-    pub async fn create_client(
-        &self,
-        mut config: ClientConfig,
-        requires_answer: bool,
-    ) -> Result<Client> {
+    pub async fn connect(&self, mut config: ClientConfig) -> Result<Client> {
         let (network, verifier) = configure_client(self.load_genesis()?, &mut config);
         let Some(first_url) = self.nodes.node.first() else {
             return Ok(Client::new(
@@ -248,7 +245,7 @@ impl ConnectionArguments {
                 config,
             )?);
         };
-        let connectors = self.nodes.check_nodes(&network, requires_answer).await?;
+        let connectors = self.nodes.check_nodes(&network).await?;
         // Trust must not pass to another node when the first is an observer.
         config.is_preferred_trusted &= connectors[0].get_url() == first_url;
         Ok(Client::from_connectors(

@@ -16,7 +16,7 @@ use morrow_types::MemberId;
 use tokio::runtime::Handle;
 
 use crate::client::account::AccountArguments;
-use crate::client::connection::ConnectionArguments;
+use crate::client::connection::{ConnectionArguments, NoNodeAnswers};
 use crate::client::run_async;
 use crate::output::UsageError;
 
@@ -75,7 +75,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let load_files = async {
         let credentials = arguments.load_credentials()?;
         let key = arguments.account.read_key()?;
-        let client = arguments.connect_client(true).await?;
+        let client = arguments.connect_client().await?;
         let record = arguments
             .account
             .open_record(&key, &arguments.connection)
@@ -107,10 +107,16 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let listener = bind_listener("--listen", arguments.listen)?;
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
 
-    let load_settings = move || {
+    let load_settings = move |previous_client: Client, node_error: &mut Option<anyhow::Error>| {
         let credentials = arguments.load_credentials()?;
-        // An outage of the nodes must not keep a withdrawn token valid.
-        let client = Handle::current().block_on(arguments.connect_client(false))?;
+        let client = match Handle::current().block_on(arguments.connect_client()) {
+            // An outage of the nodes must not keep a withdrawn token valid.
+            Err(error) if error.is::<NoNodeAnswers>() => {
+                *node_error = Some(error);
+                previous_client
+            }
+            result => result?,
+        };
         let network_id = client.get_network().id;
         ensure!(
             network_id == network.id,
@@ -120,7 +126,14 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
         Ok(create_settings(client, credentials))
     };
     let reloaded = server.clone();
-    tokio::spawn(reload_signal.handle_reloads(move || reloaded.apply_reload(load_settings())));
+    tokio::spawn(reload_signal.handle_reloads(move || {
+        let mut node_error = None;
+        reloaded.apply_reload(load_settings(reloaded.get_client(), &mut node_error))?;
+        if let Some(error) = node_error {
+            reloaded.report_client_reload_failure(&error);
+        }
+        Ok(())
+    }));
     server.serve_requests(listener, stop_signal).await?;
     // Closing the state file waits for its disk. Abandoning it is as safe as a crash.
     schedule_exit(|| std::process::exit(0));
@@ -132,7 +145,7 @@ impl Arguments {
         self.timeout.map(Duration::from_secs)
     }
 
-    async fn connect_client(&self, requires_answer: bool) -> Result<Client> {
+    async fn connect_client(&self) -> Result<Client> {
         let config = ClientConfig {
             sheds_overload: true,
             timeout: self.get_timeout(),
@@ -140,7 +153,7 @@ impl Arguments {
             max_pending_count: 2 * self.max_pending as usize,
             ..ClientConfig::default()
         };
-        self.connection.create_client(config, requires_answer).await
+        self.connection.connect(config).await
     }
 
     fn load_credentials(&self) -> Result<Credentials> {

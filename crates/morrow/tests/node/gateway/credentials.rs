@@ -196,6 +196,36 @@ fn token_is_reloaded_while_the_only_node_is_down() {
 }
 
 #[test]
+fn reload_keeps_the_client_certificate_if_no_node_admits_the_new_one() {
+    let hosts = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&hosts, "127.0.0.1\n".repeat(4)).unwrap();
+    let network = TestNetwork::start(&["--hosts", hosts.path().to_str().unwrap()]);
+    let node = network.read_nodes().nodes.remove(0);
+    let tls = node.tls.unwrap();
+    let flags = format!(
+        "--node {} --tls-ca-certificate {} --tls-certificate {} --tls-private-key {}{}",
+        node.url,
+        tls.ca_certificate.display(),
+        tls.certificate.display(),
+        tls.private_key.display(),
+        (tls.server_name).map_or(String::new(), |name| format!(" --tls-server-name {name}")),
+    );
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), &flags);
+
+    let unlisted = rcgen::generate_simple_self_signed(["hub".to_owned()]).unwrap();
+    fs::write(tls.private_key, unlisted.signing_key.serialize_pem()).unwrap();
+    fs::write(tls.certificate, unlisted.cert.pem()).unwrap();
+    gateway.reload_config();
+    assert!(
+        gateway
+            .read_log()
+            .contains("cannot reload the client certificates")
+    );
+    gateway.client.wait_for_metric("reload_failed 1");
+    gateway.client.pay_until_acknowledged(1..=1);
+}
+
+#[test]
 fn client_certificate_is_reloaded() {
     let hosts = tempfile::NamedTempFile::new().unwrap();
     fs::write(&hosts, "127.0.0.1\n".repeat(4)).unwrap();
