@@ -311,6 +311,18 @@ async fn known_issue_only_listed_node_cannot_replay_an_abandoned_receipt() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_abandoned_receipt_within_two_long_block_intervals_is_refused() {
+    let mut mock =
+        MockNetwork::start(&[ReceiptReplaying, Unavailable, Unavailable, Unavailable]).await;
+    let [_, lost, _] = append_branched_transfers(&mock);
+    mock.network.parameters.block_interval_ms = 60_000;
+    let result = look_up(&mock.create_client(ClientConfig::default()), &lost).await;
+    let is_found = matches!(result, Ok(Lookup::Found(_)));
+    assert!(!is_found, "known issue: the lost transfer was found");
+}
+
+#[tokio::test]
 async fn listing_needs_no_request_per_receipt() {
     const BLOCK_COUNT: usize = 100;
     for has_recovery in [false, true] {
