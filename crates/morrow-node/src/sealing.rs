@@ -8,10 +8,10 @@ use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::num::NonZeroU32;
 use std::path::Path;
 use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -157,9 +157,11 @@ fn run_filter(
     .spawn()
     .with_context(|| format!("cannot start {program}"))?;
     let (end_sender, end_receiver) = mpsc::channel();
+    let last_line = Arc::new(Mutex::new(None));
     let logger = child.stderr.take().map(|pipe| {
+        let last_line = last_line.clone();
         std::thread::Builder::new().spawn(move || {
-            log_diagnostics(pipe);
+            log_diagnostics(pipe, &last_line);
             end_sender.send(())
         })
     });
@@ -175,13 +177,21 @@ fn run_filter(
     }
     // A failure can end this process, so the lines that explain it are logged first.
     let _ = end_receiver.recv_timeout(DIAGNOSTICS_TIMEOUT);
-    let status = result?;
-    ensure!(status.success(), "{program} ended with {status}");
-    Ok(output)
+    let error = match result {
+        Ok(status) if status.success() => return Ok(output),
+        Ok(status) => anyhow!("{program} ended with {status}"),
+        Err(error) => error,
+    };
+    // The log level can exclude the warnings.
+    if let Some(line) = last_line.lock().expect("no holder panics").take() {
+        bail!("{error:#}; its last line on standard error was {line:?}");
+    }
+    Err(error)
 }
 
 /// Logs each line of `pipe` until its end, without the digits that could be a key.
-fn log_diagnostics(pipe: ChildStderr) {
+/// Stores the latest redacted line that is not blank in `last_line`.
+fn log_diagnostics(pipe: ChildStderr, last_line: &Mutex<Option<String>>) {
     let (mut reader, mut bytes) = (BufReader::new(pipe), Zeroizing::new(Vec::new()));
     while let Ok(1..) =
         (reader.by_ref().take(MAX_SEALED_BYTES as u64)).read_until(b'\n', &mut bytes)
@@ -191,10 +201,11 @@ fn log_diagnostics(pipe: ChildStderr) {
             true => run,
             false => b"[redacted]",
         }));
-        tracing::warn!(
-            line = String::from_utf8_lossy(&redacted.concat()).trim_end(),
-            "a sealing command wrote to standard error"
-        );
+        let line = (String::from_utf8_lossy(&redacted.concat()).trim_end()).to_owned();
+        tracing::warn!(line, "a sealing command wrote to standard error");
+        if !line.is_empty() {
+            *last_line.lock().expect("no holder panics") = Some(line);
+        }
         bytes.clear();
     }
 }

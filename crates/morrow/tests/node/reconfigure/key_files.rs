@@ -263,3 +263,15 @@ fn diagnostics_of_a_sealing_command_are_log_events_without_keys() {
     network.spawn(0, command);
     network.wait_for_log(0, r#""line":"slot 0, key [redacted].""#);
 }
+
+#[test]
+fn error_of_a_sealing_command_has_its_last_line_without_keys() {
+    let mut network = start_sealed_network(
+        r"printf 'slot 0\nkey %064d is locked\n\n' 7 >&2; test ! -e fail-unseal",
+    );
+    network.stop_validator(0, Signal::TERM);
+    network.write_file("fail-unseal", "");
+    let mut command = network.create_validator_command(0);
+    let output = command.args(["--check", "--log-level", "error"]).output();
+    assert_failure(&output.unwrap(), 1, "key [redacted] is locked");
+}
