@@ -13,6 +13,7 @@ do not link to the block below them, and waits for the repair of a damaged succe
 **Options.** Keeping the heights as previously held would serve the blocks of an abandoned branch.
 
 **Cost.** An optional value at the end of the manifest, within format version 4. Each check reads up to 7 further heads for a gap with dropped blocks.
-Blocks [after the last manifest](bug-read-error-hides-unindexed-blocks.md) are not covered.
+Blocks [after the last manifest](bug-read-error-hides-unindexed-blocks.md) are not covered. Blocks of [an unrecorded fork](bug-dropped-block-of-unrecorded-fork-returns.md) can return.
+A model that tested this fix saw that `morrow_peer_pruned_blocks` still counts blocks after they were taken back (3 of 3 runs). That is open.
 
 **Tests.** The four `read_errors::*_below_a_gap`.

@@ -5,7 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use morrow_types::{Batch, BatchId, Checkpoint, ClockState, Height, TransferKey, WindowBlock};
+use morrow_types::{
+    Batch, BatchId, BranchPosition, Checkpoint, ClockState, Height, RecoveryHistory, TransferKey,
+    WindowBlock,
+};
+use rangemap::RangeInclusiveMap;
 
 use crate::directory::File;
 use crate::error::{Result, ignore_damage};
@@ -60,6 +64,8 @@ pub(crate) struct Replay {
     /// Whether a synced batch can be lost, although `report` shows no damage.
     pub may_lack_batches: bool,
     pub report: ReplayReport,
+    /// By height, the recoveries of the block that was replayed last.
+    recoveries: RangeInclusiveMap<u64, RecoveryHistory>,
 }
 
 /// Fills the catalog. In a writable directory it also trims a torn tail and syncs what it finds.
@@ -90,6 +96,7 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
         next_segment: manifest.segment,
         may_lack_batches: manifest_segment.is_none(),
         report: ReplayReport::default(),
+        recoveries: RangeInclusiveMap::new(),
     };
     let open_segment = |number| {
         ignore_damage(store.directory.open_file(&get_segment_name(number))).map(Option::flatten)
@@ -118,12 +125,34 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
         replay.next_segment += 1;
         (file, offset) = (next_file, FIRST_FRAME_OFFSET);
     }
+    if manifest_segment.is_none() {
+        exclude_abandoned_blocks(store, &replay.recoveries);
+    }
     replay.report.lost_files = file_check
         .mark_lost_blocks()?
         .file_names
         .into_iter()
         .collect();
     Ok(replay)
+}
+
+/// Removes the heights from the catalog whose blocks the recoveries of the highest block exclude.
+fn exclude_abandoned_blocks(store: &Store, recoveries: &RangeInclusiveMap<u64, RecoveryHistory>) {
+    let Some((_, tip)) = recoveries.last_range_value() else {
+        return;
+    };
+    let (mut catalog, mut block) = (store.get_catalog_mut(), BranchPosition::default());
+    for (heights, history) in recoveries.iter() {
+        block.recoveries.clone_from(history);
+        for height in heights.clone() {
+            block.height = Height(height);
+            if tip.excludes_block(&block) && !tip.is_block_undecidable(&block) {
+                catalog.held.remove(height..=height);
+                catalog.damaged.remove(height..=height);
+                catalog.previously_held.remove(height..=height);
+            }
+        }
+    }
 }
 
 /// Replays one segment from the start of `synced`, a range that is known to be durable. Returns
@@ -202,6 +231,8 @@ fn apply_frame(
             if catalog.is_retained(height) {
                 let entry = IndexEntry::new(location, &head);
                 catalog.insert_block(height, entry);
+                let clock = ClockState::decode(&store.network, &head.lane_indexes);
+                replay.recoveries.insert(height..=height, clock.recoveries);
                 return Some((height, entry));
             }
         }

@@ -1,6 +1,6 @@
 //! Reads of intact data that fail once, for a while, or always.
 
-use morrow_storage::{Disk, MemoryDisk, Opened, Options, StorageError, read_evidence};
+use morrow_storage::{Disk, MemoryDisk, Opened, Options, StorageError, open_reader, read_evidence};
 use morrow_types::{DataRecord, DurableBlock, Evidence, Height, LogRecord, View, encode};
 use rustix::io::Errno;
 
@@ -227,6 +227,67 @@ fn blocks_that_do_not_follow_their_predecessor_do_not_return_below_a_gap() {
     write_records(&mut opened, &chain.add_blocks(3, 1, 10_000));
     let reader = write_block_after_gap(&disk, &mut chain).reader;
     assert_eq!(reader.get_missing(), [Height(4)..=Height(12)]);
+}
+
+#[test]
+fn manifest_rebuild_restores_only_blocks_that_a_recovery_has_kept() {
+    for kept_count in [3, 9, 10] {
+        let (disk, mut chain) = (start_without_segment().0, Chain::new(create_network()));
+        chain.add_blocks(kept_count, 2, 10_000);
+        chain.add_recovery();
+        let kept_height = chain.blocks.len() as u64;
+        write_block_after_gap(&disk, &mut chain);
+        disk.remove_file("manifest").unwrap();
+        let expected = [Height(kept_height + 1)..=Height(kept_height + 9)];
+        let reader = open_reader(disk.clone(), &create_network()).unwrap();
+        assert_eq!(reader.get_missing(), expected);
+        for _ in 0..2 {
+            let reader = open_disk(&disk, Options::default()).unwrap().reader;
+            assert_eq!(reader.get_missing(), expected);
+            reader.check_files().unwrap();
+            assert_eq!(reader.get_missing(), expected);
+            check_block(&reader, chain.get_block(kept_height)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn manifest_rebuild_keeps_blocks_of_evicted_branches() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    for _ in 0..20 {
+        write_records(&mut opened, &chain.add_blocks(2, 1, 1_000));
+        chain.add_recovery();
+    }
+    disk.remove_file("manifest").unwrap();
+    let rebuilt = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(rebuilt.restored.missing, []);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_manifest_rebuild_restores_no_abandoned_block_above_the_log() {
+    let (disk, mut chain) = (start_without_segment().0, Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(3, 2, 10_000));
+    chain.add_recovery();
+    write_records(&mut opened, &chain.add_blocks(2, 1, 10_000));
+    disk.remove_file("manifest").unwrap();
+    let reader = open_disk(&disk, Options::default()).unwrap().reader;
+    assert_eq!(reader.get_height(), Height(5), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_dropped_block_of_an_unrecorded_fork_does_not_return() {
+    let (disk, lost_chain) = start_without_segment();
+    let mut chain = Chain::new(create_network());
+    chain.add_blocks(3, 2, 10_000);
+    let reader = write_block_after_gap(&disk, &mut chain).reader;
+    let lost_header = lost_chain.get_block(10).certified.header;
+    assert_ne!(chain.get_block(10).certified.header, lost_header);
+    let result = check_block(&reader, lost_chain.get_block(10));
+    assert!(result.is_err(), "known issue");
 }
 
 #[test]
