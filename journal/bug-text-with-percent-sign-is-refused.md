@@ -9,7 +9,7 @@ Equal payments with the references `VAT 19% invoice 2027.1` and `VAT 19% invoice
 
 ## Fix
 
-That prefix may have letters only in a currency symbol, such as `R$`.
+A prefix with a word of five or more letters makes the reference text. Shorter words still cause the refusal, because a stricter rule [paid twice](bug-signed-currency-reference-is-paid-again.md).
 
 ## Test
 

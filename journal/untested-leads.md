@@ -13,6 +13,11 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 | Storage | The transfer of the sender index has met liars only in a property test. Read errors during a start may set the sender index of pruned blocks aside permanently. An interrupted `archive export` may leave a temporary file. |
 | API | Java's gRPC and Envoy have not met the header filter. 16,384 anonymous gateway connections took 0.6 to 1.6 GB. A departed `--token-member` may still read `/metrics`. |
 
+These were each seen once, and have no test:
+
+- A hexadecimal run that crosses the limit of 4,000 bytes on a line of a sealing command's standard error keeps up to 31 digits unredacted.
+- With a clock that is 5 s off and one of two listed nodes paused, `submit --file --timeout 10` ended as `unknown`.
+
 These were refuted:
 
 | Suspicion | Result |

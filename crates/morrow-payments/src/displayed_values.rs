@@ -17,6 +17,9 @@ pub fn list_displayed_values(text: &str) -> BTreeSet<String> {
         format_fraction(text, 9),
         format_fraction(text, 99),
         format_quantity(text),
+        // Parentheses are the accounting notation of a negative amount.
+        (text.strip_prefix('(').and_then(|it| it.strip_suffix(')')))
+            .and_then(|amount| format_quantity(&format!("-{amount}"))),
         format_grouped_quantity(text),
         format_exponential(text),
         format_negative_decimal(text),
@@ -132,8 +135,12 @@ fn format_fraction(text: &str, max_denominator: u8) -> Option<String> {
 /// Rounds a percentage or an amount with a currency symbol to two decimals.
 fn format_quantity(text: &str) -> Option<String> {
     get_regex!(r"[%\p{Sc}]").find(text)?;
-    let pattern = get_regex!(r"^((?:\p{L}{1,2}\$)?[^\p{L}]*?)([0-9]+([.,])[0-9]+)([^0-9]*)$");
+    let pattern = get_regex!(r"^(.*?)([0-9]+([.,])[0-9]+)([^0-9]*)$");
     let [prefix, number, separator, suffix] = capture_groups(pattern, text)?;
+    // No currency symbol before a number has that many letters, so a spreadsheet keeps the text.
+    if get_regex!(r"\p{L}{5}").is_match(prefix) {
+        return None;
+    }
     let value = parse_for_rounding(number)?;
     let number = match prefix.contains(|it: char| it.is_ascii_digit()) {
         true => format!("{value:06.2}"),
