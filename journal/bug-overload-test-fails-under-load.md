@@ -43,3 +43,7 @@ A load starts later by the time that this signing takes. Two outages within four
 
 `start_waits_for_the_initial_slices` in `morrow-bench`, `overload_is_shed_when_blocks_are_uneven_or_slow` in `morrow-client`, and
 `test_uneven_blocks_do_not_hide_an_overload` in Python. The last two failed before the fix; the first needs the new interface.
+
+## A later failure
+
+The test failed once more at a load average of 340 on 32 cores. The validators made no durable block for most of its 9 s, and the client shed nothing.

@@ -16,6 +16,7 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 These were each seen once, and have no test:
 
 - A hexadecimal run that crosses the limit of 4,000 bytes on a line of a sealing command's standard error keeps up to 31 digits unredacted.
+- A checker reported a false `/safez` at the instant at which a recovering validator became whole. Its sampling may explain that.
 - With a clock that is 5 s off and one of two listed nodes paused, `submit --file --timeout 10` ended as `unknown`.
 
 These were refuted:
