@@ -30,6 +30,7 @@ STEP_SECONDS = 9
 SATURATED_FRACTION = 0.7
 # Of the views and blocks per second at the first rate.
 MIN_PACE_FRACTION = 0.8
+BLOCK_INTERVAL_MS = 1000
 # Of a validator's median memory in the first third of the steady state.
 MAX_MEMORY_PEAK = 1.5
 # The first third of a flood is its warm-up, which must fill the duplicate window.
@@ -67,7 +68,10 @@ def run_overload(records: Path, options: OverloadOptions) -> Report:
         )
     (records / "faults.jsonl").touch()
     prefix, stop = ["taskset", "--cpu-list", options.validator_cores], Event()
-    init_flags = ("--transfer-lifetime-ms", str(options.transfer_lifetime_ms))
+    init_flags = (
+        *("--transfer-lifetime-ms", str(options.transfer_lifetime_ms)),
+        *("--block-interval-ms", str(BLOCK_INTERVAL_MS)),
+    )
     with (
         create_network(options.binary, records, options.validator_count, *init_flags) as network,
         Processes(network, records, prefix) as processes,
@@ -148,7 +152,10 @@ def check_rates(
     light_pace, pace = measure_pace(timeline, steps[0]), measure_pace(timeline, flood)
     # One block more or less in the short first step must not decide.
     tolerance = 1 / (steps[0].end - steps[0].start)
-    if any(pace[name] < MIN_PACE_FRACTION * (light_pace[name] - tolerance) for name in pace):
+    # A light load makes one block per interval. A faster first step was not light: on a slow
+    # machine, its late blocks start the short interval, which an overloaded validator leaves.
+    expected = {name: min(light_pace[name] - tolerance, 1000 / BLOCK_INTERVAL_MS) for name in pace}
+    if any(pace[name] < MIN_PACE_FRACTION * expected[name] for name in pace):
         report.add_violation("overload-pace", f"{pace} per second, and {light_pace} at light load")
     report.figures["overload"] = {
         "sustainable_rate": round(sustainable_rate),

@@ -32,6 +32,11 @@ class OverloadTest(unittest.TestCase):
     def test_steady_run_passes(self) -> None:
         self.assertEqual(list_violations(), [])
 
+    def test_short_interval_in_the_first_step_requires_the_configured_pace(self) -> None:
+        self.assertEqual(list_violations(get_view=lambda t: min(2 * t, 10 + t)), [])
+        violations = list_violations(get_view=lambda t: min(2 * t, 12 + 3 * t // 4))
+        self.assertEqual(violations, ["overload-pace"])
+
     def test_each_planted_fault_is_reported(self) -> None:
         cases = {
             "underload": list_violations(replace(FLOOD, offered_rate=1999)),
