@@ -5,7 +5,10 @@ That flood had 1.35 blocks/s and no failed view, against 2 views/s in the first 
 
 ## Cause
 
-The first step offers 250 transfers/s, which is no light load there. Its pace rose from 1 to 2 views/s, as it does when late blocks start the short interval. An overloaded validator returns to the whole interval by design.
+The first step offers 250 transfers/s, which is no light load there. A second model, which accepted this change, measured 1.08 blocks/s at 20 transfers/s and 1.83 at 250.
+Most validators reported the overloaded mode at both rates, so the extra blocks probably come from the few that leave it for the short interval.
+
+In two more runs each of the old check, 0.3.0 passed with 1.23 and 1.17 blocks/s in the flood. This release passed with 1.18, and failed with 1.00. That neither shows nor excludes a slowdown of a tenth.
 
 ## Fix
 
