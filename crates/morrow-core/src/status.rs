@@ -87,8 +87,10 @@ pub enum Participation {
 pub enum Preparation {
     /// It could.
     Prepared,
-    /// Its build lacks the next protocol version.
+    /// Its build lacks the next protocol version, and no binary that has it passes its check.
     UnsupportedProtocol,
+    /// The change needs another binary, and also alters more than the protocol version.
+    CombinedUpgrade,
     /// It has not loaded its next share.
     MissingShare,
     /// Its next share would not load after a restart, or the current one cannot be erased.
@@ -109,6 +111,8 @@ pub struct PackageStatus {
     pub package_digests: Vec<Digest>,
     /// The earliest time of the handover.
     pub activation_ms: u64,
+    /// The version of the peer protocol that the next epoch requires.
+    pub protocol_version: u32,
     /// The next members, ascending.
     pub members: Vec<MemberId>,
     /// This validator's own state, or `None` if it is not one of them.

@@ -25,6 +25,9 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The vote log and the blocks.
     pub data_directory: PathBuf,
+    /// Holds `protocol-N/morrow` for each later protocol. The default is `/usr/local/lib/morrow`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub releases_directory: Option<PathBuf>,
     /// Blocks older than this are deleted. Without it, nothing is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_hours: Option<f64>,
@@ -272,6 +275,7 @@ impl Config {
             &mut self.data_directory,
         ];
         paths.extend(&mut self.timeline_file);
+        paths.extend(&mut self.releases_directory);
         if let Some(tls) = &mut self.api.tls {
             paths.extend([&mut tls.certificate, &mut tls.private_key]);
             paths.extend(&mut tls.clients);

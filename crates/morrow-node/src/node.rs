@@ -1,5 +1,6 @@
 //! Starts the threads of a validator, connects them, and stops them.
 
+use std::ffi::OsString;
 use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ use crate::storage::{
 };
 use crate::threads::{Supervisor, ThreadClass};
 use crate::timeline::Recorder;
+use crate::upgrade::{Release, ReleaseMonitor, get_protocol_version, record_protocol_version};
 use crate::workers::Workers;
 use crate::{Config, Setup};
 
@@ -49,12 +51,15 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Runs the member that `manager_setup` describes until `stop_signal` completes or a failure
 /// occurs. Call it inside a current-thread runtime, and exit the process when it returns: only the
 /// threads that write to disk are joined.
+///
+/// It also stops at an upgrade, and returns the release to execute with `upgrade_arguments`.
 pub async fn run_node(
     setup: &Arc<Setup>,
     manager_setup: ManagerSetup,
     reload_signal: ReloadSignal,
     stop_signal: impl Future<Output = ()>,
-) -> Result<()> {
+    upgrade_arguments: Vec<OsString>,
+) -> Result<Option<Release>> {
     let mut stop_signal = pin!(stop_signal);
     reserve_descriptors(setup.keyring.roster.count_validators())?;
     check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
@@ -65,7 +70,7 @@ pub async fn run_node(
         result = opening => result??,
         () = &mut stop_signal => {
             tracing::warn!("validator stopped before the data directory was open");
-            return Ok(());
+            return Ok(None);
         }
     };
     log_start(setup, &opened);
@@ -80,19 +85,29 @@ pub async fn run_node(
     let node = starter.start(api_runtime, listeners, authenticator, opened, manager_setup)?;
     let reloader = node.reloader.clone();
     tokio::spawn(reload_signal.handle_reloads(move || reloader.reload_config()));
-    tokio::select! {
+    let snapshot = node.snapshot.clone();
+    let upgrade = ReleaseMonitor::spawn(
+        &starter.supervisor,
+        setup.clone(),
+        snapshot,
+        upgrade_arguments,
+    )?;
+    let next_release = tokio::select! {
         Some(error) = failures.recv() => return Err(error),
-        () = stop_signal => node.stop().await?,
-    }
+        () = stop_signal => None,
+        Ok(release) = upgrade => Some(release),
+    };
+    node.stop().await?;
     failures.try_recv().map_or(Ok(()), Err)?;
     tracing::info!("validator stopped");
-    Ok(())
+    Ok(next_release)
 }
 
 fn open_resources(setup: &Setup) -> Result<(Listeners, Opened)> {
     // The lock is taken first, so that a second start of one validator names the directory.
     let disk = morrow_storage::FileDisk::open(&setup.config.data_directory)?;
     let listeners = Listeners::bind(&setup.config)?;
+    record_protocol_version(&setup.config, get_protocol_version());
     Ok((listeners, storage::open(disk, setup)?))
 }
 
@@ -114,6 +129,7 @@ impl Listeners {
 
 struct RunningNode {
     reloader: Reloader,
+    snapshot: SnapshotCell,
     is_stopping: Arc<AtomicBool>,
     wakeup: Arc<Wakeup>,
     log_threads: [JoinHandle<()>; 2],
@@ -175,6 +191,7 @@ impl Starter<'_> {
         let snapshot = SnapshotCell::new(status, membership.clone(), registry.clone());
         let (inputs, local_inputs) = InputSender::new(wakeup.clone());
         let handshaker = Handshaker::new(setup.network.id, setup.keyring.roster.clone())
+            .with_upgrade_notices(snapshot.clone(), inputs.clone())
             .with_departure_notices(setup.clone(), snapshot.clone(), inputs.clone());
         let peer_addresses =
             self.spawn_connector(listeners.peer, meshes.clone(), registry.clone(), handshaker);
@@ -255,6 +272,7 @@ impl Starter<'_> {
         };
         let node = RunningNode {
             reloader,
+            snapshot: driver.snapshot.clone(),
             is_stopping: driver.is_stopping.clone(),
             wakeup,
             log_threads: [vote_thread, data_thread],
@@ -294,6 +312,7 @@ impl Starter<'_> {
         reader: Reader,
     ) {
         let reporter = Reporter {
+            releases: self.setup.releases.clone(),
             reader,
             genesis: self.setup.genesis.clone(),
             keyring: self.setup.keyring.clone(),

@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_core::{BoundaryRules, MachineFactory, ManagerSetup};
+use morrow_core::{BoundaryRules, MachineFactory, ManagerSetup, ProtocolSupport};
 use morrow_crypto::{Bls, KeySet};
 use morrow_types::{Genesis, MemberId, Network};
 
+use crate::upgrade::{ReleaseReports, get_protocol_version};
 use crate::{Config, FileKeyring};
 
 /// A validator's configuration, genesis and keys.
@@ -26,6 +27,7 @@ pub struct Setup {
     pub keyring: Arc<FileKeyring>,
     /// Verifies with the keys of `genesis`.
     pub verifier: Arc<KeySet<Bls>>,
+    pub(crate) releases: ReleaseReports,
 }
 
 impl Setup {
@@ -46,11 +48,13 @@ impl Setup {
             index: keyring.member,
             keyring,
             verifier,
+            releases: ReleaseReports::default(),
         })
     }
 
     /// Returns the settings of the state machine, with a fresh secret seed.
     pub fn create_manager_setup(&self, create_machine: MachineFactory) -> ManagerSetup {
+        let releases = self.releases.clone();
         ManagerSetup {
             network: self.network,
             genesis: self.keyring.get_genesis().clone(),
@@ -58,6 +62,10 @@ impl Setup {
             seed: rand::random(),
             recover: false,
             min_epoch: 0,
+            protocol: ProtocolSupport {
+                version: get_protocol_version(),
+                can_switch_to: Box::new(move |version| releases.can_switch_to(version)),
+            },
             retention_ms: self.config.get_retention_ms(),
             keyring: self.keyring.clone(),
             create_machine,

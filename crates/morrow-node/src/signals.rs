@@ -46,7 +46,9 @@ fn describe_participation(status: &Status) -> String {
         Participation::Departed => format!("member {member} has left the network"),
         Participation::MissingShare => format!("no key file holds the share of epoch {epoch}"),
         Participation::UnsupportedProtocol => {
-            format!("epoch {epoch} uses a protocol version that this build lacks")
+            format!(
+                "epoch {epoch} uses a protocol version that this build lacks, and no installed binary has taken over"
+            )
         }
         Participation::BelowMinEpoch => format!("epoch {epoch} is below --min-epoch"),
     }

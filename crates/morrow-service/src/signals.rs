@@ -22,6 +22,15 @@ pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
     })
 }
 
+/// Makes SIGINT and SIGTERM end the process at once with exit code 0, even without a runtime.
+pub fn exit_on_stop_signal() -> Result<()> {
+    for signal in [signal_hook::consts::SIGINT, signal_hook::consts::SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(true.into()))
+            .context("cannot install a signal handler")?;
+    }
+    Ok(())
+}
+
 /// Runs `start`, which may block its thread and must be safe to abandon. SIGINT or SIGTERM meanwhile
 /// ends the process with `exit_code`. Returns its value, and a future for a later such signal.
 pub async fn run_interruptible_start<T, F: Future<Output = Result<T>>>(

@@ -1,7 +1,11 @@
 //! The flags that choose the level and the format of logs.
 
+use std::sync::OnceLock;
+
 use morrow_service::logging;
 use tracing::Level;
+
+static FLAGS: OnceLock<[String; 2]> = OnceLock::new();
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
@@ -22,9 +26,23 @@ pub struct Arguments {
 }
 
 pub fn initialize(arguments: &Arguments) {
-    let format = match arguments.log_format {
-        LogFormat::Text => logging::LogFormat::Text,
-        LogFormat::Json => logging::LogFormat::Json,
+    let (format, format_name) = match arguments.log_format {
+        LogFormat::Text => (logging::LogFormat::Text, "text"),
+        LogFormat::Json => (logging::LogFormat::Json, "json"),
     };
     logging::initialize_logging(arguments.log_level, format);
+    let level_name = arguments.log_level.as_str().to_lowercase();
+    FLAGS.get_or_init(|| {
+        [
+            format!("--log-level={level_name}"),
+            format!("--log-format={format_name}"),
+        ]
+    });
+}
+
+/// Returns the flags that make another process log as this one does.
+pub fn list_flags() -> &'static [String] {
+    FLAGS
+        .get()
+        .expect("logging is initialized before any command runs")
 }

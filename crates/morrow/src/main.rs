@@ -12,6 +12,7 @@ mod output;
 mod output_file;
 #[cfg(target_os = "linux")]
 mod process_flags;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -73,6 +74,9 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    if let Err(error) = upgrade::execute_selected_release() {
+        return output::report_error(&error);
+    }
     let command_line = match CommandLine::try_parse() {
         Ok(command_line) => command_line,
         Err(error) if error.use_stderr() => return output::report_parse_error(&error),

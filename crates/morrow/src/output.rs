@@ -78,6 +78,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if !error.is::<OutputClosed>() {
         write_error(&format!("{error:#}"));
     }
+    if error.is::<crate::upgrade::SwitchError>() {
+        return ExitCode::from(crate::upgrade::SwitchError::EXIT_CODE);
+    }
     let is_usage_error = error.is::<UsageError>() || error.is::<morrow_ceremony::InvalidArgument>();
     ExitCode::from(if is_usage_error { 2 } else { 1 })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::GroupVerifier;
 use morrow_dkg::{ChangeFile, MessageSet, ProposedChange, ResharingError, Roster};
-use morrow_types::{Configuration, Genesis, MAX_TEXT_FILE_BYTES, PROTOCOL_VERSIONS};
+use morrow_types::{Configuration, Genesis, MAX_TEXT_FILE_BYTES};
 
 use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
@@ -149,14 +149,4 @@ pub fn read_outcome(
         message_set.build_configuration(),
         Some(Report::new(&message_set, &channel, message_set.get_round())),
     ))
-}
-
-pub fn check_protocol_version(version: u32) -> Result<()> {
-    ensure!(
-        PROTOCOL_VERSIONS.contains(&version),
-        "protocol_version is {version}, but this binary implements {} to {}; upgrade it first",
-        PROTOCOL_VERSIONS.start(),
-        PROTOCOL_VERSIONS.end()
-    );
-    Ok(())
 }

@@ -8,7 +8,7 @@ use morrow_dkg::{ChangeFile, ProposedChange, ResharingCard};
 use morrow_node::create_public_file;
 use morrow_types::{Change, EpochMember, LanePolicy, MemberId};
 
-use super::change_file::{CHANGE_FILE_NAME, check_protocol_version};
+use super::change_file::CHANGE_FILE_NAME;
 use super::description::format_members;
 use super::history::check_history;
 use super::network::{RunningNetwork, get_configuration};
@@ -79,6 +79,11 @@ pub fn propose_change(
         change != current.create_change(),
         InvalidArgument("the change alters nothing; pass cards or a new setting".into())
     );
+    ensure!(
+        change.protocol_version <= current.change.protocol_version
+            || change.alters_only_protocol_version(&current.change),
+        InvalidArgument("a change that raises --protocol-version must alter nothing else; propose the rest as another change".into())
+    );
     change.activation_ms = request
         .activation_time
         .duration_since(UNIX_EPOCH)?
@@ -136,7 +141,7 @@ impl Settings {
                 .lane
                 .max_bytes_per_second = rate;
         }
-        check_protocol_version(change.protocol_version)
+        Ok(())
     }
 }
 

@@ -4,9 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use morrow_dkg::ProposedChange;
+use morrow_node::check_installed_release;
 use morrow_types::{Configuration, MemberId, get_fault_count};
 
-use super::change_file::{INCOMPLETE_MESSAGE, check_protocol_version, read_outcome};
+use super::change_file::{INCOMPLETE_MESSAGE, read_outcome};
 use super::description::format_members;
 use super::signatures::SignatureSet;
 use super::{AdminSigner, KeyStore, SigningOutcome};
@@ -27,7 +28,6 @@ impl<'a> Readiness<'a> {
     pub fn verify(store: &'a KeyStore, channel: &'a Path) -> Result<Self> {
         let proposed = store.load_change(channel)?.proposed;
         SignatureSet::for_approvals(channel, &proposed).read_quorum()?;
-        check_protocol_version(proposed.change.protocol_version)?;
         let next = read_outcome(channel, &proposed)?
             .0
             .context(INCOMPLETE_MESSAGE)?;
@@ -50,6 +50,7 @@ impl<'a> Readiness<'a> {
     /// its member is unknown, since that client may carry this bank's own payments.
     pub fn sign_readiness(&self, signer: &AdminSigner) -> Result<SigningOutcome> {
         (self.store.config.api).check_client_members(&self.next.change, self.member)?;
+        check_installed_release(&self.store.config_path, self.next.change.protocol_version)?;
         SignatureSet::for_readiness(self.channel, &self.next).add_signature(
             self.member,
             signer,

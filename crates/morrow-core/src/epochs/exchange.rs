@@ -203,6 +203,7 @@ impl EpochManager {
     }
 
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
+        self.admit_upgrade_notice(from, &handover);
         let is_accepted = match self.epoch.exchange.asked.remove(&from) {
             true => self.role.get_log().accepts_handover(
                 self.role.get_io(),

@@ -22,6 +22,8 @@ pub(super) struct Exchange {
     pub asked: BTreeSet<Sender>,
     /// The earliest time of another answer, by peer and message kind.
     pub next_answer_at: BTreeMap<(MemberId, &'static str), Duration>,
+    /// The earliest time at which each peer's next upgrade notice is verified.
+    pub next_notice_at: BTreeMap<MemberId, Duration>,
     pub announced: Option<Arc<EpochStatus>>,
     pub announced_at: Duration,
     pub early_messages: Vec<(Sender, Envelope)>,

@@ -6,6 +6,7 @@
 //! - `preparation` loads the next keys, claims to be prepared, and erases the retired keys.
 //! - `transition` lets the old machine finish its jobs and writes, and passes the log to the new one.
 //! - `follower` holds the log in an epoch in which the member cannot vote.
+//! - `upgrade` has the rules for a protocol version that only another binary implements.
 
 mod answers;
 mod epoch;
@@ -21,5 +22,7 @@ mod records;
 mod role;
 mod routing;
 mod transition;
+mod upgrade;
 
 pub use self::manager::{EpochManager, MachineFactory, ManagerSetup};
+pub use self::upgrade::ProtocolSupport;

@@ -44,6 +44,7 @@ impl PendingChange {
                 digest,
                 package_digests: Vec::new(),
                 activation_ms: configuration.change.activation_ms,
+                protocol_version: configuration.change.protocol_version,
                 unprepared: members.clone(),
                 members,
                 preparation: None,

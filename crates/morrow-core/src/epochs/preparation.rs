@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{PROTOCOL_VERSIONS, View};
+use morrow_types::View;
 
 use super::epoch::Epoch;
 use super::manager::EpochManager;
@@ -92,9 +92,11 @@ impl EpochManager {
     fn get_preparation(&self, pending: &PendingChange) -> Option<Preparation> {
         let next = &pending.configuration.change;
         next.find_index(self.setup.member)?;
-        Some(if !PROTOCOL_VERSIONS.contains(&next.protocol_version) {
-            Preparation::UnsupportedProtocol
-        } else if pending.keys.get_signer().is_none() {
+        let current = &self.epoch.configuration.change;
+        if let Some(problem) = self.setup.protocol.find_problem(current, next) {
+            return Some(problem);
+        }
+        Some(if pending.keys.get_signer().is_none() {
             Preparation::MissingShare
         } else if !pending.keys.is_prepared {
             Preparation::UnusableKeyFiles

@@ -200,6 +200,7 @@ impl Cluster {
             seed,
             recover: false,
             min_epoch: 0,
+            protocol: Default::default(),
             retention_ms: self.storage_options.retention_ms,
             genesis: self.genesis.clone(),
             keyring: Arc::new(GenesisKeyring {

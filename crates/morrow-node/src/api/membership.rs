@@ -167,7 +167,7 @@ impl Membership for MembershipService {
             epoch: change.epoch,
             members: members.collect(),
             min_protocol_version: *PROTOCOL_VERSIONS.start(),
-            max_protocol_version: *PROTOCOL_VERSIONS.end(),
+            max_protocol_version: crate::upgrade::get_protocol_version(),
             packages: packages.collect(),
         }))
     }

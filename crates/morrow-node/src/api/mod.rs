@@ -80,6 +80,7 @@ struct Api {
     blocks: Arc<BlockSource>,
     metrics: Arc<Metrics>,
     results: ResultCounters,
+    releases: crate::upgrade::ReleaseReports,
 }
 
 impl Api {
@@ -140,6 +141,7 @@ pub fn spawn_api(
         submissions,
         wakeup: parts.wakeup,
         router,
+        releases: setup.releases.clone(),
         results: ResultCounters::new(&metrics),
         metrics,
     };

@@ -27,7 +27,7 @@ const FOLLOWER_DIAGNOSES = {
   "missing-share": ["bad", "This validator lacks its share",
     "It counts as a failed member until `morrow reconfigure finish` has written its share of this epoch."],
   "unsupported-protocol": ["bad", "This validator needs an upgrade",
-    "It counts as a failed member, because its build lacks this epoch's protocol version."],
+    "It counts as a failed member, until the binary of this epoch's protocol version is installed. `releases` in /status.json names the cause."],
   "below-min-epoch": ["warning", "This validator is waiting for a later epoch",
     "It votes once a peer has proven the epoch in --min-epoch. If this lasts, check that value and the peers' addresses."],
 };

@@ -13,6 +13,7 @@ use crate::metrics::Metrics;
 use crate::peer::Registry;
 use crate::snapshot::{Snapshot, SnapshotCell};
 use crate::storage::Reader;
+use crate::upgrade::{ReleaseReports, get_protocol_version};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -24,6 +25,7 @@ pub struct Reporter {
     pub registry: Arc<Registry>,
     pub metrics: Arc<Metrics>,
     pub reader: Reader,
+    pub releases: ReleaseReports,
 }
 
 impl Reporter {
@@ -71,6 +73,8 @@ impl Reporter {
         let buckets = buckets.map(|bucket| (bucket.upper_bound(), bucket.cumulative_count()));
         json!({
             "version": VERSION,
+            "protocol_version": get_protocol_version(),
+            "releases": self.releases.list_reports(),
             "network_id": self.network.id,
             "key_origin": self.genesis.key_origin,
             "epoch": snapshot.status.epoch,
@@ -174,6 +178,8 @@ impl Reporter {
             ("validators", "The number of validators.", status.members.len() as f64),
             ("quorum", "The number of votes in a certificate.", snapshot.quorum as f64),
             ("epoch", "The current epoch.", status.epoch as f64),
+            ("protocol_version", "The version of the peer protocol that this process speaks.", get_protocol_version().into()),
+            ("upgrade_problem", "1 if the binary of a later protocol is required or installed, and cannot take over.", self.releases.find_problem().is_some().into()),
             ("member", "1 if the current epoch lists this validator.", is_member.into()),
             ("missing_share", "1 if the current epoch lists this validator, and no key file holds its share.", (status.participation == Participation::MissingShare).into()),
             ("unconfirmed_members", "Members that have sent no message of the current epoch in this run.", status.unconfirmed_members.len() as f64),

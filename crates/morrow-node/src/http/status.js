@@ -13,7 +13,8 @@ const MODE_DESCRIPTIONS = {
 };
 
 const PREPARATION_PROBLEMS = {
-  "unsupported-protocol": "its build lacks the next protocol version",
+  "unsupported-protocol": "it has no usable binary for the next protocol version",
+  "combined-upgrade": "the change alters more than the protocol version",
   "missing-share": "it has not loaded its next share",
   "unusable-key-files": "it cannot read its next key file, or cannot erase its current one",
   "lost-votes": "it has lost its vote log",
@@ -99,13 +100,14 @@ function renderBanner({ state, level, headline, advice }) {
   setContent("advice", advice);
 }
 
-function describeChange({ activation_ms, unprepared, skipped, preparation }, report) {
+function describeChange({ activation_ms, unprepared, skipped, preparation, protocol_version }, report) {
   // Preparations arrive through the log, so an old log says nothing about the members.
   const label = report.unready_reason ? "This validator has not yet seen the preparation of" : "Unprepared members";
   return [
     `A change is pending from ${new Date(activation_ms).toUTCString()}. ${label}: ${unprepared.join(", ") || "none"}.`,
     skipped.length > 0 && `Skipped members, which count as failed after it: ${skipped.join(", ")}.`,
     preparation in PREPARATION_PROBLEMS && `This validator is not prepared: ${PREPARATION_PROBLEMS[preparation]}.`,
+    ...report.releases.filter(release => release.protocol_version === protocol_version && release.cause).map(({ cause }) => `It ${cause}.`),
   ].filter(Boolean).join(" ");
 }
 

@@ -108,6 +108,7 @@ impl NetworkLayout {
         Config {
             genesis: Path::new("..").join(GENESIS_FILE_NAME),
             key_file: "validator.key".into(),
+            releases_directory: None,
             data_directory: "data".into(),
             retention_hours: None,
             worker_threads: None,

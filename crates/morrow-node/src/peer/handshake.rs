@@ -1,24 +1,28 @@
 //! Authenticates a connection, and checks that both ends run the same network and wire format.
 
 mod departure;
+mod upgrade;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_core::Sender;
 use morrow_crypto::Digest;
-use morrow_types::{Channel, MemberId, WIRE_FORMAT_VERSION, encode};
+use morrow_types::{Channel, MemberId, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use self::departure::DepartureNotices;
+use self::upgrade::UpgradeNotices;
 use super::roster::{Admission, Roster};
 use super::tls::{IdentityHint, create_configs, decode_identity};
 use crate::Setup;
 use crate::driver::InputSender;
 use crate::snapshot::SnapshotCell;
+use crate::upgrade::get_protocol_version;
 
 const HELLO_BYTES: usize = 45;
 
@@ -32,6 +36,13 @@ struct Hello {
     network_id: Digest,
     is_bulk: bool,
     incarnation: u64,
+}
+
+impl Hello {
+    fn get_versions(&self) -> RangeInclusive<u32> {
+        let min_version = self.max_version.saturating_sub(self.older_version_count);
+        min_version.into()..=self.max_version.into()
+    }
 }
 
 /// An authenticated connection.
@@ -53,18 +64,26 @@ pub struct Handshaker {
     incarnation: u64,
     pub(super) roster: Arc<Roster>,
     pub(super) departures: Option<DepartureNotices>,
+    upgrades: Option<UpgradeNotices>,
 }
 
 impl Handshaker {
     pub fn new(network_id: Digest, roster: Arc<Roster>) -> Self {
         Self {
             index: roster.get_member(),
-            versions: WIRE_FORMAT_VERSION..=WIRE_FORMAT_VERSION,
+            versions: get_protocol_version()..=get_protocol_version(),
             network_id,
             incarnation: rand::random(),
             roster,
             departures: None,
+            upgrades: None,
         }
+    }
+
+    /// Enables sending and requesting the handovers that end a protocol version.
+    pub fn with_upgrade_notices(mut self, snapshot: SnapshotCell, inputs: InputSender) -> Self {
+        self.upgrades = Some(UpgradeNotices::new(snapshot, inputs));
+        self
     }
 
     /// Enables sending and requesting the notices that a member has left.
@@ -122,6 +141,8 @@ impl Handshaker {
         let result = exchange.await;
         self.roster.record_dial(peer, result.is_ok());
         let hello = result?;
+        self.exchange_upgrade_notice(&mut stream, admission.sender, &hello)
+            .await;
         self.check_hello(&hello)?;
         Ok(Connection {
             stream,
@@ -157,6 +178,8 @@ impl Handshaker {
         };
         // Sent before the check, so that the dialer can also report a mismatch.
         self.write_hello(&mut stream, channel).await?;
+        self.exchange_upgrade_notice(&mut stream, admission.sender, &hello)
+            .await;
         self.check_hello(&hello)?;
         Ok(Connection {
             stream,
@@ -190,9 +213,30 @@ impl Handshaker {
         Ok(stream.flush().await?)
     }
 
+    /// Does nothing if the two ends have a version in common.
+    async fn exchange_upgrade_notice(
+        &self,
+        stream: &mut TlsStream<TcpStream>,
+        peer: Sender,
+        hello: &Hello,
+    ) {
+        let (own, other) = (&self.versions, hello.get_versions());
+        let result = match &self.upgrades {
+            Some(notices) if other.end() < own.start() => {
+                notices.send_notice(stream, peer.member, *other.end()).await
+            }
+            Some(notices) if own.end() < other.start() => {
+                notices.request_notice(stream, peer, *own.end()).await
+            }
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::debug!(peer = %peer.member, "exchanged no upgrade notice: {error:#}");
+        }
+    }
+
     fn check_hello(&self, hello: &Hello) -> Result<()> {
-        let max_version = u32::from(hello.max_version);
-        let min_version = max_version.saturating_sub(hello.older_version_count.into());
+        let (min_version, max_version) = hello.get_versions().into_inner();
         ensure!(
             min_version <= *self.versions.end() && *self.versions.start() <= max_version,
             "the peer's wire format version is {min_version} to {max_version}, expected one from {} to {}",

@@ -27,6 +27,7 @@ impl World<'_, '_> {
             seed: derive_seed(scenario.seed, "validator", start),
             recover: state.recover,
             min_epoch: 0,
+            protocol: Default::default(),
             retention_ms: scenario.protocol.retention_ms,
             genesis: self.keys.genesis.clone(),
             keyring: Arc::new(MemberKeyring {

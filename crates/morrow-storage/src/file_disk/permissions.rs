@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// The names of the files that storage writes, without their numbers.
-const STORAGE_NAMES: [&str; 14] = [
+const STORAGE_NAMES: [&str; 15] = [
     "batch-loss",
     "data-.log",
     "epochs.log",
@@ -17,6 +17,7 @@ const STORAGE_NAMES: [&str; 14] = [
     "evidence.log.damaged-",
     "index-.bin",
     "manifest",
+    "protocol-version",
     "senders--.bin",
     "senders--.bin.unconfirmed",
     "timestamps.bin",

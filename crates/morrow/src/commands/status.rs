@@ -34,6 +34,9 @@ struct StatusReport {
     members: Vec<u32>,
     participation: String,
     unconfirmed_members: Vec<u32>,
+    protocol_version: u32,
+    prepared_protocol_versions: Vec<u32>,
+    upgrade_problem: Option<String>,
     view: u64,
     leader: Option<u32>,
     first_height: u64,
@@ -67,6 +70,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         members: status.members,
         participation: status.participation,
         unconfirmed_members: status.unconfirmed_members,
+        protocol_version: status.protocol_version,
+        prepared_protocol_versions: status.prepared_protocol_versions,
+        upgrade_problem: Some(status.upgrade_problem).filter(|problem| !problem.is_empty()),
         view: status.view,
         leader: status.leader,
         first_height: status.first_height,
@@ -101,6 +107,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
          epoch              {} ({} members)\n\
          participation      {}\n\
          not seen in epoch  {:?}\n\
+         protocol           {} (prepared for {:?})\n\
+         upgrade problem    {}\n\
          view               {} (leader {})\n\
          first height       {}\n\
          finalized height   {}\n\
@@ -120,6 +128,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         report.members.len(),
         report.participation.escape_debug(),
         report.unconfirmed_members,
+        report.protocol_version,
+        report.prepared_protocol_versions,
+        (report.upgrade_problem.as_deref().unwrap_or("none")).escape_debug(),
         report.view,
         report
             .leader

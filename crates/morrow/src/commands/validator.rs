@@ -36,9 +36,16 @@ pub struct Arguments {
     /// validator runs
     #[arg(long)]
     check: bool,
+    /// Like --check, and also check that this binary speaks protocol VERSION and could take over the
+    /// data directory. A running validator calls this on each later binary
+    #[arg(long, value_name = "VERSION")]
+    check_protocol: Option<u32>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if let Some(version) = arguments.check_protocol {
+        return crate::upgrade::report_takeover_check(&arguments.node, version);
+    }
     // Any later step can fail or be interrupted, and the next start has no flag.
     if arguments.recover && !arguments.check {
         arguments.node.mark_votes_lost()?;

@@ -1,5 +1,6 @@
 //! The lifetime of a long-running process.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,6 +12,8 @@ use morrow_service::logging::run_with_log_queue;
 use morrow_service::signals::{ReloadSignal, listen_for_stop_signal, wait_for_closed_input};
 use morrow_storage::{FileDisk, VoteLog};
 use tokio::task::spawn_blocking;
+
+use crate::upgrade::Switch;
 
 /// The flags of a process that runs one validator, honest or hostile.
 #[derive(Clone, clap::Args)]
@@ -46,12 +49,25 @@ impl NodeArguments {
         Setup::load(&self.config).map(Arc::new)
     }
 
+    /// Returns the arguments of the binary that takes over at an upgrade. They omit every flag that
+    /// applies to one start only, such as `--recover`.
+    fn list_upgrade_arguments(&self, min_epoch: u64) -> Vec<OsString> {
+        let mut arguments = vec!["validator".into(), "--config".into(), (&self.config).into()];
+        arguments.extend(crate::logging::list_flags().iter().map(OsString::from));
+        arguments.extend((min_epoch > 0).then(|| format!("--min-epoch={min_epoch}").into()));
+        arguments.extend((self.portable_arithmetic).then(|| "--portable-arithmetic".into()));
+        arguments.extend((self.stop_on_closed_input).then(|| "--stop-on-closed-input".into()));
+        arguments
+    }
+
     /// Loads the setup, and runs the member that `create_manager` describes until a signal or a failure.
+    /// At an upgrade, it replaces the process.
     pub fn run_machine(
         &self,
         create_manager: impl FnOnce(&Arc<Setup>) -> Result<ManagerSetup>,
     ) -> Result<()> {
         crate::allocator::shorten_purge_delay();
+        let mut switch = None;
         let node = async {
             let reload_signal = ReloadSignal::install_handler()?;
             let signal = listen_for_stop_signal()?;
@@ -67,9 +83,16 @@ impl NodeArguments {
                 result = spawn_blocking(move || arguments.load_setup()) => result??,
                 () = &mut stop => return Ok(()),
             };
-            run_node(&setup, create_manager(&setup)?, reload_signal, stop).await
+            let manager = create_manager(&setup)?;
+            let arguments = self.list_upgrade_arguments(manager.min_epoch);
+            let node = run_node(&setup, manager, reload_signal, &mut stop, arguments.clone());
+            if let Some(release) = node.await? {
+                switch = Switch::prepare(release, arguments, stop).await?;
+            }
+            Ok(())
         };
-        run_with_log_queue(|| run_on_main_thread(node))
+        run_with_log_queue(|| run_on_main_thread(node))?;
+        switch.map_or(Ok(()), |switch| Err(switch.execute().into()))
     }
 }
 

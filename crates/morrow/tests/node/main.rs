@@ -27,6 +27,8 @@ mod observer;
 mod payments;
 mod peer_connections;
 mod privacy;
+#[cfg(feature = "simulation")]
+mod protocol_upgrade;
 mod reconfigure;
 mod signals;
 mod signatures;

@@ -881,6 +881,9 @@ class GetStatusResponse(_message.Message):
     IS_WORK_DIVIDED_FIELD_NUMBER: _builtins.int
     IS_TOO_SLOW_FIELD_NUMBER: _builtins.int
     INDEXED_HEIGHTS_FIELD_NUMBER: _builtins.int
+    PROTOCOL_VERSION_FIELD_NUMBER: _builtins.int
+    PREPARED_PROTOCOL_VERSIONS_FIELD_NUMBER: _builtins.int
+    UPGRADE_PROBLEM_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -937,6 +940,12 @@ class GetStatusResponse(_message.Message):
     """The heights of which a validator has the block or its sender index, as a Borsh list of up to 16
     ranges (start, exclusive end). Empty if it does not vote.
     """
+    protocol_version: _builtins.int
+    """The version of the peer protocol that the validator speaks. 0 before release 0.4.1."""
+    upgrade_problem: _builtins.str
+    """Empty, or why the binary of a later version cannot take over: "missing-binary",
+    "untrusted-binary", "unchecked-binary" or "failed-check". /status.json has the details.
+    """
     @_builtins.property
     def offenders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The indexes of validators with at least one offense, ascending."""
@@ -956,6 +965,10 @@ class GetStatusResponse(_message.Message):
     @_builtins.property
     def unconfirmed_members(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The members that have sent no message of this epoch since the validator started, ascending."""
+
+    @_builtins.property
+    def prepared_protocol_versions(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The later versions whose installed binaries have passed their checks, ascending."""
 
     def __init__(
         self,
@@ -990,10 +1003,13 @@ class GetStatusResponse(_message.Message):
         is_work_divided: _builtins.bool = ...,
         is_too_slow: _builtins.bool = ...,
         indexed_heights: _builtins.bytes = ...,
+        protocol_version: _builtins.int = ...,
+        prepared_protocol_versions: _abc.Iterable[_builtins.int] | None = ...,
+        upgrade_problem: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader", "signature", b"signature"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "indexed_heights", b"indexed_heights", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "indexed_heights", b"indexed_heights", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "prepared_protocol_versions", b"prepared_protocol_versions", "protocol_version", b"protocol_version", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upgrade_problem", b"upgrade_problem", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__leader: _TypeAlias = _typing.Literal["leader"]  # noqa: Y015
     _WhichOneofArgType__leader: _TypeAlias = _typing.Literal["_leader", b"_leader"]  # noqa: Y015

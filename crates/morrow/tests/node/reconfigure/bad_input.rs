@@ -34,7 +34,12 @@ fn invalid_changes_are_refused() {
     for (flags, code, expected) in [
         ("", 2, "alters nothing"),
         ("--block-interval-ms 1", 1, "block_interval_ms is 1"),
-        ("--protocol-version 9", 1, "protocol_version is 9"),
+        (
+            "--protocol-version 9 --lane-weight 0=2",
+            2,
+            "must alter nothing else",
+        ),
+        ("--protocol-version 65536", 1, "protocol_version is 65536"),
         ("--lane-weight 7=2", 1, "member 7 does not exist"),
         ("--lane-weight 1=0", 1, "lane weight is 0"),
         ("--lane-rate-cap 1", 2, "expected ID=RATE"),
