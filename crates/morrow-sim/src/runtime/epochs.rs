@@ -11,6 +11,7 @@ use morrow_types::{
 };
 
 use super::World;
+use super::upgrades::MAX_UPGRADE_TIME;
 use crate::ceremonies::Ceremonies;
 use crate::check::BudgetChecker;
 use crate::keys::Keys;
@@ -32,6 +33,10 @@ pub(super) struct Epochs {
     pub configurations: Vec<Arc<Configuration>>,
     /// The network of each of those epochs.
     networks: Vec<Network>,
+    /// The handovers into those epochs.
+    pub handovers: Vec<Arc<Handover>>,
+    /// When every running honest member has had the time to complete the latest upgrade.
+    upgraded_at: Micros,
     entered_at: Micros,
     /// The packages for the next epoch, without a skip list.
     pub packages: Vec<Package>,
@@ -54,6 +59,8 @@ impl Epochs {
             ceremonies: Ceremonies::new(keys),
             configurations: vec![keys.genesis.clone()],
             networks: vec![keys.network],
+            handovers: Vec::new(),
+            upgraded_at: 0,
             entered_at: 0,
             packages: Vec::new(),
             submission_height: Height(0),
@@ -99,6 +106,7 @@ impl<'a> World<'a, '_> {
     pub(super) fn update_peers(&mut self, process: u16, table: Arc<PeerTable>) {
         let (index, epoch) = (usize::from(process), table.configuration.change.epoch);
         let previous = self.processes[index].peers.replace(table);
+        self.schedule_switch(process);
         if index < self.scenario.validators
             && previous.is_none_or(|table| table.configuration.change.epoch != epoch)
         {
@@ -176,6 +184,13 @@ impl<'a> World<'a, '_> {
                 stabilization = stabilization
                     .max(self.now + LATE_SHARE_DELAY + SECOND + self.scenario.get_resend_time());
             }
+            if self.scenario.changes[handover.get_epoch() as usize - 1].raises_protocol {
+                self.epochs.upgraded_at = stabilization.max(self.now)
+                    + MAX_UPGRADE_TIME
+                    + self.scenario.get_resend_time();
+            }
+            stabilization = stabilization.max(self.epochs.upgraded_at);
+            self.epochs.handovers.push(Arc::new(handover.clone()));
             self.checkers.enter_epoch(&network, secrets, stabilization);
             self.counters.handovers += 1;
             self.announce_epoch_to_clients();

@@ -27,7 +27,7 @@ impl World<'_, '_> {
             seed: derive_seed(scenario.seed, "validator", start),
             recover: state.recover,
             min_epoch: 0,
-            protocol: Default::default(),
+            protocol: state.binary.to_protocol_support(),
             retention_ms: scenario.protocol.retention_ms,
             genesis: self.keys.genesis.clone(),
             keyring: Arc::new(MemberKeyring {
@@ -35,7 +35,7 @@ impl World<'_, '_> {
                 member: MemberId::from_address(state.validator),
                 audit: self.checkers.shares.audit.clone(),
             }),
-            create_machine: self.create_factory(state.role),
+            create_machine: self.withhold_handovers(process, self.create_factory(state.role)),
             rules: scenario
                 .weaken
                 .map(Weakening::to_boundary_rules)

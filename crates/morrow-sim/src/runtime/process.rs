@@ -13,6 +13,7 @@ use super::Action;
 use super::block_store::SharedBlocks;
 use super::hardware::Hardware;
 use super::storage::Storage;
+use super::upgrades::Binary;
 use crate::check::SyncedRecords;
 use crate::scenario::{Role, Scenario};
 use crate::time::{Micros, to_unix_ms};
@@ -37,6 +38,7 @@ pub(super) struct Instance {
 pub(super) struct Process {
     pub validator: ValidatorIndex,
     pub role: Role,
+    pub binary: Binary,
     pub instance: Option<Instance>,
     /// The number of starts. Actions of an earlier run are ignored.
     pub epoch: u16,
@@ -85,6 +87,7 @@ impl Process {
         Self {
             validator: ValidatorIndex(scenario.get_validator(process)),
             role,
+            binary: Binary::default(),
             instance: None,
             epoch: 0,
             pause_count: 0,

@@ -29,7 +29,7 @@ const MAX_STORED_BYTES: u64 = 14_000_000_000;
 
 type Generator = fn(&mut ScheduleBuilder);
 
-const GENERATORS: [(&str, &str, Generator); 15] = [
+const GENERATORS: [(&str, &str, Generator); 17] = [
     ("honest", "no faults", |_| {}),
     ("crashed", "f validators never start", generate_crashed),
     (
@@ -76,6 +76,16 @@ const GENERATORS: [(&str, &str, Generator); 15] = [
         "reconfigure",
         "members join and leave, under attacks on each handover",
         super::change::generate_reconfigure,
+    ),
+    (
+        "upgrade",
+        "reconfigure, with changes that switch every member to another binary",
+        super::upgrade::generate_upgrade,
+    ),
+    (
+        "withhold-upgrade",
+        "f members give the certificate of an upgrade's handover to only a few",
+        super::upgrade::generate_withheld_upgrade,
     ),
     (
         "exclude-leaders-then-withhold",

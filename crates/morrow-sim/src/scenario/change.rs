@@ -21,6 +21,12 @@ const FIRST_PRUNING_MS: u64 = SHORT_RETENTION_MS + 30_000;
 pub struct ScheduledChange {
     /// The activation time.
     pub at_ms: u64,
+    /// Whether it raises the protocol version by one. It requires `keeps_shares`, and ignores the rate cap.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub raises_protocol: bool,
+    /// Unless empty, hostile members give the handover's certificate only to these, and then fall silent.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub certificate_recipients: Vec<u16>,
     /// The number of members that join. They take the next unused ids.
     pub join_count: u16,
     /// The members that leave.
@@ -57,6 +63,11 @@ impl Scenario {
         let mut members = Vec::from_iter(0..next_id);
         for change in &self.changes {
             check_range("at_ms", change.at_ms, 0..=max_time_ms)?;
+            check_range(
+                "raises_protocol without keeps_shares",
+                (change.raises_protocol && !change.keeps_shares).into(),
+                0..=0,
+            )?;
             let removed_count = change.removed.len() as u64;
             check_range(
                 "the length of removed",
@@ -177,6 +188,8 @@ pub(super) fn draw_changes(builder: &mut ScheduleBuilder, mut at_ms: u64) -> usi
         let rate_cap = (2 * load_bytes).max(64 << 10);
         scenario.changes.push(ScheduledChange {
             at_ms,
+            raises_protocol: false,
+            certificate_recipients: Vec::new(),
             join_count,
             absent: Vec::new(),
             has_rival: random.u8(..5) == 0,
