@@ -23,7 +23,7 @@ These were refuted:
 
 | Suspicion | Result |
 |---|---|
-| A `key_file` that links to the current share erases it. | A test shows that it does not. The [opposite fault](bug-linked-share-survives-retirement.md) was real. |
+| A `key_file` that links to the current share erases it. | A test shows that it does not. The [opposite fault](bugs/linked-share-survives-retirement.md) was real. |
 | `reconfigure recover` fails after a change of members. | It worked on real processes after two changes. |
 | An export during a backfill omits stored blocks. | It has all of them, and now warns. |
 | Queued, cancelled calls outlive their deadlines. | grpcio does so against its own server too, unless its retries are off. |

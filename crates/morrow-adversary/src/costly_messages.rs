@@ -72,8 +72,8 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         query_run_id: factory.samples.run_id,
         query_sent_at_ns: 0,
     },
-    |factory| Message::TwinChallenge(factory.draw_id()),
-    |factory| Message::TwinProof {
+    |factory| Message::DuplicateInstanceChallenge(factory.draw_id()),
+    |factory| Message::DuplicateInstanceProof {
         run_id: factory.samples.run_id,
         shares: factory.create_vote().shares,
     },
@@ -85,12 +85,12 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     |factory| Message::Accusations(factory.create_accusations()),
     |_| Message::GetEarlierHandover(1),
     |factory| {
-        Message::GetTombstones(Arc::new(TombstoneQuery {
+        Message::GetSenderSummaries(Arc::new(SenderSummaryQuery {
             heights: 1..factory.draw_height().0,
             first_prefix: 0,
         }))
     },
-    |_| Message::Tombstones(Arc::default()),
+    |_| Message::SenderSummaries(Arc::default()),
     |factory| Message::Evidence(factory.forge_evidence().into()),
     |factory| {
         let evidence = factory.forge_evidence();

@@ -69,9 +69,10 @@ impl Scheduler {
             entry.is_active = [self.leader_behavior, phase.fallback].contains(&Some(*behavior))
                 || phase.lanes.contains(behavior);
         }
-        member.excluded_recipients = match phase.is_muting {
-            true => member.draw_muted(),
-            false => ValidatorSet::default(),
+        member.excluded_recipients = if phase.is_muting {
+            member.draw_muted()
+        } else {
+            ValidatorSet::default()
         };
     }
 

@@ -22,7 +22,8 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Digest, hash_parts};
 use morrow_dkg::{Card, MemberSecret, Message, MessageSet, Participant, Roster};
-use morrow_node::{create_secret_file, read_secret_file};
+use morrow_keys::create_secret_file;
+use morrow_node::read_secret_file;
 use morrow_storage::create_directory;
 use morrow_types::{ValidatorIndex, read_text_file};
 
@@ -183,9 +184,10 @@ impl MemberState {
         );
         let roster = load_roster(&roster_path)?;
         roster.check_writable()?;
-        let participant = match directory.is_finished() && !directory.has_secret() {
-            true => None,
-            false => Some(Participant::new(&roster, directory.load_secret()?)?),
+        let participant = if directory.is_finished() && !directory.has_secret() {
+            None
+        } else {
+            Some(Participant::new(&roster, directory.load_secret()?)?)
         };
         Ok((Self::open(directory, roster)?, participant))
     }

@@ -28,7 +28,8 @@ pub struct Report {
     pub(crate) signed: Vec<&'static str>,
     /// The files that this run added to the channel, relayed ones included.
     pub(crate) written_file_count: usize,
-    pub(crate) obstacle: Option<String>,
+    #[serde(rename = "obstacle")]
+    pub(crate) blocking_condition: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -73,7 +74,7 @@ impl Report {
             command_name: roster.get_file().map_or("reconfigure", |_| "dkg"),
             signed: Vec::new(),
             written_file_count: 0,
-            obstacle: None,
+            blocking_condition: None,
         }
     }
 
@@ -145,8 +146,8 @@ impl fmt::Display for Report {
                 cheater.offense
             )?;
         }
-        if let Some(obstacle) = &self.obstacle {
-            writeln!(formatter, "Blocked: {obstacle}")?;
+        if let Some(blocking_condition) = &self.blocking_condition {
+            writeln!(formatter, "Blocked: {blocking_condition}")?;
         }
         match self.transcript {
             Some(transcript) => writeln!(formatter, "Decided transcript {transcript}")?,

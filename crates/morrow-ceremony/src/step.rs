@@ -68,6 +68,8 @@ fn sign_messages(
         participant.get_round(&state.message_set, &options),
     );
     report.signed = batch.signed_kinds;
-    report.obstacle = batch.obstacle.map(|obstacle| obstacle.to_string());
+    report.blocking_condition = batch
+        .blocking_condition
+        .map(|blocking_condition| blocking_condition.to_string());
     Ok(report)
 }

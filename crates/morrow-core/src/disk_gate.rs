@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::io::{Input, MemberInput, MemberOutput, Now, Output, Refusal, Ticket};
 use crate::machine::Machine;
-use crate::policy::delays::MAX_SYNC_WAIT;
+use crate::pacemaker::delays::MAX_SYNC_WAIT;
 use crate::status::Status;
 
 /// The longest time between two ticks while a write is unsynced.
@@ -117,9 +117,10 @@ impl Machine for DiskGate {
     #[inline]
     fn get_deadline(&self) -> Duration {
         let deadline = self.machine.get_deadline();
-        match self.has_pending_writes() {
-            true => deadline.min(self.input_at + POLL_INTERVAL),
-            false => deadline,
+        if self.has_pending_writes() {
+            deadline.min(self.input_at + POLL_INTERVAL)
+        } else {
+            deadline
         }
     }
 

@@ -12,8 +12,8 @@ use morrow_types::{
 };
 use rangemap::RangeSet;
 
-use crate::restart::VotingState;
 use crate::status::{PackageStatus, Status};
+use crate::voting::VotingState;
 
 /// A kind of data that a wipe removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,9 +87,10 @@ impl Status {
     /// Returns whether `member` is in service, as far as the core can tell.
     pub fn is_in_service(&self, member: MemberId) -> bool {
         let peer = &self.peers[member.as_usize()];
-        let is_healthy = match member == self.index {
-            true => self.is_recovered && self.voting == VotingState::Voting,
-            false => peer.is_healthy,
+        let is_healthy = if member == self.index {
+            self.is_recovered && self.voting == VotingState::Voting
+        } else {
+            peer.is_healthy
         };
         is_healthy && peer.is_timely
     }

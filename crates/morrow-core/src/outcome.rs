@@ -5,13 +5,14 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_types::{Evidence, Handover, Package, ValidatorIndex};
 
-use crate::health::TwinOutcome;
+use crate::health::DuplicateInstanceOutcome;
 use crate::io::{HasOutcome, Job};
 use crate::keyring::EpochKeys;
 use crate::lanes::LaneOutcome;
 use crate::log::LogOutcome;
-use crate::restart::OwnVoteOutcome;
+use crate::sync::DownloadOutcome;
 use crate::tally::TallyOutcome;
+use crate::voting::OwnVoteOutcome;
 
 /// A job's result, by the component that started the job.
 #[derive(derive_more::From)]
@@ -19,8 +20,9 @@ pub(crate) enum Outcome {
     Tally(TallyOutcome),
     Lanes(LaneOutcome),
     Log(LogOutcome),
+    Download(DownloadOutcome),
     OwnVote(OwnVoteOutcome),
-    Twin(TwinOutcome),
+    DuplicateInstance(DuplicateInstanceOutcome),
     Evidence(EvidenceOutcome),
     Change(ChangeOutcome),
 }

@@ -13,10 +13,10 @@ use std::time::Duration;
 use morrow_types::{Height, Subject, View};
 
 use crate::consensus::Consensus;
-use crate::io::{DeltaPercent, Io};
+use crate::io::{Context, DeltaPercent};
 use crate::log::Log;
-use crate::restart::{Restart, TipRelation};
 use crate::tally::Tally;
+use crate::voting::{Restart, TipRelation};
 
 /// How long peers get to supply a later block, before a validator votes to resume without it or
 /// reports it as missing.
@@ -63,7 +63,7 @@ impl Recovery {
     /// Casts the recovery vote once its conditions have held for [`MISSING_BLOCK_TIMEOUT`].
     pub fn advance(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         consensus: &mut Consensus,
         log: &Log,
         restart: &Restart,
@@ -79,12 +79,11 @@ impl Recovery {
         let (height, voter) = (log.get_synced_height(), &consensus.voter);
         let is_behind = log.sync.network_height > height;
         let has_successor = is_behind || consensus.store.get_finalized_view() > tip_view;
-        let is_permitted = match restart.accepts_lost_votes {
-            true => restart.has_required_answers(io, voter, consensus.get_view()),
-            false => {
-                restart.is_network_copied(io, voter, consensus.get_view())
-                    && count_reserved_recoveries(consensus, log).is_none()
-            }
+        let is_permitted = if restart.accepts_lost_votes {
+            restart.has_required_answers(io, voter, consensus.get_view())
+        } else {
+            restart.is_network_copied(io, voter, consensus.get_view())
+                && count_reserved_recoveries(consensus, log).is_none()
         };
         let is_requested = is_permitted
             && match (self.discard_height == Some(height), has_successor) {

@@ -8,8 +8,8 @@ use morrow_types::{HealthClaim, Height, MemberId, Offense, View};
 use serde::Serialize;
 
 use crate::io::Timer;
-use crate::policy::Mode;
-use crate::restart::VotingState;
+use crate::pacemaker::Mode;
+use crate::voting::VotingState;
 
 /// What the validator knows about one validator and its lane.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -198,7 +198,8 @@ pub struct Status {
     pub is_caught_up: bool,
     /// Whether the validator is caught up and has synced every retained block and handover. After a
     /// loss of state, the leases of all batches that it may have reported must also have ended.
-    pub is_whole: bool,
+    #[serde(rename = "is_whole")]
+    pub has_retained_history: bool,
     /// Whether it is whole, apart from blocks that a quorum has pruned and no reachable peer supplies.
     pub is_recovered: bool,
     /// Whether it is caught up and lacks no block that a peer can supply. A follower can have this, but
@@ -207,7 +208,7 @@ pub struct Status {
     /// Whether peers may still count reports of batches that this validator may have lost.
     #[serde(skip)]
     pub has_lost_reports: bool,
-    /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `is_whole`.
+    /// The number of blocks that remain to be fetched, repaired or synced. It is 0 only if `has_retained_history`.
     pub missing_block_count: u64,
     /// The number of missing blocks that no reachable peer supplies.
     pub unavailable_block_count: u64,
@@ -221,7 +222,8 @@ pub struct Status {
     /// Whether the validator votes.
     pub voting: VotingState,
     /// Whether another process is known to use this validator's key.
-    pub has_twin: bool,
+    #[serde(rename = "has_twin")]
+    pub has_duplicate_instance: bool,
     /// The number of submissions that await an answer.
     pub pending_transfer_count: usize,
     /// The number of keys in the duplicate window.

@@ -135,9 +135,10 @@ impl<'a, C: Curve> JobRun<'a, C> {
             random: RandomStream::new(job.entropy),
             checks_all_identities: job.may_count_votes
                 || job.entropy[0].is_multiple_of(IDENTITY_AUDIT_PERIOD),
-            weight_bits: match job.may_count_votes {
-                true => BATCH_WEIGHT_BITS,
-                false => LATE_WEIGHT_BITS,
+            weight_bits: if job.may_count_votes {
+                BATCH_WEIGHT_BITS
+            } else {
+                LATE_WEIGHT_BITS
             },
             votes: job.votes,
             rejected: Vec::new(),

@@ -85,9 +85,10 @@ impl ProposedChange {
         let members = (self.change.members.iter())
             .filter(|it| absent.contains(it) || used_cards.contains(it));
         let ids = Vec::from_iter(members.map(|member| member.id));
-        match ids.is_empty() || self.change.members.len() == MIN_VALIDATORS {
-            true => Ok(()),
-            false => Err(ResharingError::AbsentMembers(ids)),
+        if ids.is_empty() || self.change.members.len() == MIN_VALIDATORS {
+            Ok(())
+        } else {
+            Err(ResharingError::AbsentMembers(ids))
         }
     }
 

@@ -179,10 +179,13 @@ impl CardState {
             // The resharing that this member missed may have used any card that it has not used itself.
             (Self::Unused { .. }, ShareStatus::Missing) => false,
             // A configuration does not name its cards, so only the epoch can rule a change out.
-            (Self::Bound { epoch, .. }, ShareStatus::Missing) => match current.change.reshares {
-                true => *epoch < current.change.epoch,
-                false => *epoch == current.change.epoch,
-            },
+            (Self::Bound { epoch, .. }, ShareStatus::Missing) => {
+                if current.change.reshares {
+                    *epoch < current.change.epoch
+                } else {
+                    *epoch == current.change.epoch
+                }
+            }
             // A card stays fresh for as long as the shares stay the same.
             (Self::Unused { epoch }, ShareStatus::Held { first_epoch }) => *epoch < first_epoch,
             (Self::Unused { epoch }, ShareStatus::NotMember) => *epoch < current.change.epoch,

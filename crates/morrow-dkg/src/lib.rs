@@ -47,7 +47,7 @@ pub use dealing::DealingError;
 pub use genesis::AuditError;
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Round};
 pub use message_set::MessageSet;
-pub use participant::{Obstacle, Participant, Step, StepBatch, StepOptions};
+pub use participant::{BlockingCondition, Participant, Step, StepBatch, StepOptions};
 pub use progress::{Progress, Stage};
 pub use resharing::{Resharing, ResharingError, compute_sharing_digest};
 pub use resharing_card::ResharingCard;

@@ -159,9 +159,10 @@ impl Message {
         }) {
             return Err(MessageError::InvalidSignature);
         }
-        let body = match roster.is_version_1() {
-            true => version_1::decode_body(body),
-            false => borsh::from_slice(body),
+        let body = if roster.is_version_1() {
+            version_1::decode_body(body)
+        } else {
+            borsh::from_slice(body)
         };
         let body = body.map_err(|_| MessageError::Malformed)?;
         let has_role = match body {

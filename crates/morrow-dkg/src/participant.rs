@@ -45,7 +45,7 @@ pub struct Step {
     /// may have shown them to no one else.
     pub support: Vec<Message>,
     /// Why this member cannot do what the others wait for.
-    pub obstacle: Option<Obstacle>,
+    pub blocking_condition: Option<BlockingCondition>,
 }
 
 /// Everything that a member does with the messages that it has received.
@@ -56,13 +56,13 @@ pub struct StepBatch {
     /// The kinds of the new messages.
     pub signed_kinds: Vec<&'static str>,
     /// Why this member cannot do what the others wait for.
-    pub obstacle: Option<Obstacle>,
+    pub blocking_condition: Option<BlockingCondition>,
 }
 
 /// A reason why one member cannot approve, sign or compute its share.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
-pub enum Obstacle {
+pub enum BlockingCondition {
     #[error("the transcript cannot be used: {0}")]
     Transcript(#[from] TranscriptError),
     #[error("this member signed another transcript in round {0}, and no later one has a quorum")]
@@ -137,10 +137,10 @@ impl Participant {
                     .iter()
                     .map(|d| message_set.messages[d].clone())
                     .collect(),
-                obstacle: None,
+                blocking_condition: None,
             },
-            Err(obstacle) => Step {
-                obstacle: Some(obstacle),
+            Err(blocking_condition) => Step {
+                blocking_condition: Some(blocking_condition),
                 ..Step::default()
             },
         }
@@ -156,7 +156,7 @@ impl Participant {
         loop {
             let step = self.step(message_set, &options);
             let Some(message) = step.message else {
-                batch.obstacle = step.obstacle;
+                batch.blocking_condition = step.blocking_condition;
                 return batch;
             };
             // The approval relays the proposal, so complaints about it may not have been written yet.
@@ -169,8 +169,13 @@ impl Participant {
     }
 
     /// Returns the member's share of the decided key, checked against its public share.
-    pub fn compute_share(&self, message_set: &MessageSet) -> Result<SecretShare, Obstacle> {
-        let decision = message_set.get_decision().ok_or(Obstacle::Undecided)?;
+    pub fn compute_share(
+        &self,
+        message_set: &MessageSet,
+    ) -> Result<SecretShare, BlockingCondition> {
+        let decision = message_set
+            .get_decision()
+            .ok_or(BlockingCondition::Undecided)?;
         let transcript = &message_set.transcripts[&decision.transcript].transcript;
         self.create_signer(message_set, transcript)
             .map(|(share, _)| share)
@@ -184,7 +189,7 @@ impl Participant {
         &self,
         message_set: &MessageSet,
         options: &StepOptions,
-    ) -> Result<Action, Obstacle> {
+    ) -> Result<Action, BlockingCondition> {
         let body = (self.deal(message_set))
             .or_else(|| self.review_dealings(message_set))
             .or_else(|| self.reveal_shares(message_set));
@@ -287,7 +292,11 @@ impl Participant {
         Some((Body::Proposal(round, transcript), support))
     }
 
-    fn approve_proposal(&self, message_set: &MessageSet, round: Round) -> Result<Action, Obstacle> {
+    fn approve_proposal(
+        &self,
+        message_set: &MessageSet,
+        round: Round,
+    ) -> Result<Action, BlockingCondition> {
         let mut result = Ok(None);
         if get_voters(&message_set.approvals, round).contains(self.index) {
             return result;
@@ -304,13 +313,17 @@ impl Participant {
                     support.extend(proposals.values());
                     return Ok(Some((Body::Approval(ballot), support)));
                 }
-                Err(obstacle) => result = Err(obstacle),
+                Err(blocking_condition) => result = Err(blocking_condition),
             }
         }
         result
     }
 
-    fn check_proposal(&self, message_set: &MessageSet, ballot: Ballot) -> Result<(), Obstacle> {
+    fn check_proposal(
+        &self,
+        message_set: &MessageSet,
+        ballot: Ballot,
+    ) -> Result<(), BlockingCondition> {
         // If a quorum signed in some round, more than f honest members stay locked on that
         // transcript, so no other one is approved by a quorum in a later round.
         let lock =
@@ -321,7 +334,7 @@ impl Participant {
                 approved.transcript == ballot.transcript && approved.round > lock.round
             })
         {
-            return Err(Obstacle::Locked(lock.round));
+            return Err(BlockingCondition::Locked(lock.round));
         }
         let received = &message_set.transcripts[&ballot.transcript];
         received.verify(message_set)?;
@@ -336,7 +349,7 @@ impl Participant {
         message_set: &MessageSet,
         round: Round,
         options: &StepOptions,
-    ) -> Result<Action, Obstacle> {
+    ) -> Result<Action, BlockingCondition> {
         let Some(ballot) = message_set
             .iter_approved()
             .find(|ballot| ballot.round == round)
@@ -354,7 +367,7 @@ impl Participant {
             return Ok(None);
         }
         if let Some(dealer) = message_set.find_unverifiable_dealer(ballot.transcript) {
-            return Err(Obstacle::UnverifiableDealing(dealer));
+            return Err(BlockingCondition::UnverifiableDealing(dealer));
         }
         if let Some(accusation) = find_accusation(message_set, ballot.transcript) {
             // The accusation has no effect if a copy of this member has made a false claim.
@@ -378,7 +391,7 @@ impl Participant {
         &self,
         message_set: &MessageSet,
         decision: Ballot,
-    ) -> Result<Action, Obstacle> {
+    ) -> Result<Action, BlockingCondition> {
         if (message_set.iter_messages_of(self.index)).any(|m| matches!(m.body, Body::SeedShare(_)))
         {
             return Ok(None);
@@ -395,7 +408,7 @@ impl Participant {
         &self,
         message_set: &MessageSet,
         transcript: &Transcript,
-    ) -> Result<(SecretShare, ShareSigner<Bls>), Obstacle> {
+    ) -> Result<(SecretShare, ShareSigner<Bls>), BlockingCondition> {
         let weights = Weights::compute(
             &message_set.roster,
             &find_dealings(message_set, &transcript.dealings)?,
@@ -404,7 +417,7 @@ impl Participant {
         for (position, (dealer, digest)) in transcript.dealings.iter().enumerate() {
             let share = (self.decrypt_accepted_share(message_set, digest))
                 .or_else(|| self.repair_share(message_set, digest))
-                .ok_or(Obstacle::MissingShare(*dealer))?;
+                .ok_or(BlockingCondition::MissingShare(*dealer))?;
             *sum = *sum + weights.apply(position, *share);
         }
         let share = SecretShare::from_scalar(*sum);

@@ -332,9 +332,10 @@ impl Roster {
 
     /// Fails if members may no longer write messages in this roster's format.
     pub fn check_writable(&self) -> Result<(), RosterError> {
-        match self.is_version_1() {
-            true => Err(RosterError::ReadOnlyVersion),
-            false => Ok(()),
+        if self.is_version_1() {
+            Err(RosterError::ReadOnlyVersion)
+        } else {
+            Ok(())
         }
     }
 

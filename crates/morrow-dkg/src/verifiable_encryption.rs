@@ -94,9 +94,12 @@ impl<const REPETITION_COUNT: usize, const HIDDEN_COUNT: usize>
             }))
         };
         Self {
-            repetitions: Box::new(std::array::from_fn(|index| match hidden.contains(&index) {
-                true => Repetition::Hidden(points[index]),
-                false => Repetition::Opened(secrets[index].to_bytes()),
+            repetitions: Box::new(std::array::from_fn(|index| {
+                if hidden.contains(&index) {
+                    Repetition::Hidden(points[index])
+                } else {
+                    Repetition::Opened(secrets[index].to_bytes())
+                }
             })),
             ciphertexts: roster.iter_members().map(create_ciphertext).collect(),
         }

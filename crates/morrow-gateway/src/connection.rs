@@ -137,9 +137,12 @@ async fn serve_http(
         scanner.scan_bytes(bytes, &has_fragment)
     });
     let (access_state, gateways) = (state.clone(), server.0.subscribe());
-    let check_access = move || match access_state.is_revoked(&gateways.borrow()) {
-        true => Err(io::Error::other("the token was withdrawn")),
-        false => Ok(()),
+    let check_access = move || {
+        if access_state.is_revoked(&gateways.borrow()) {
+            Err(io::Error::other("the token was withdrawn"))
+        } else {
+            Ok(())
+        }
     };
     let authentication = state.authentication.clone().cancelled_owned();
     let filter = HeaderFilter::new(MAX_HEADER_BYTES, replace_fragment);

@@ -28,7 +28,7 @@ impl Gateway {
             Some(
                 "the state file has no recent block: it is catching up, or no listed validator sends blocks",
             )
-        } else if self.payer.get_record().has_recent_failure() {
+        } else if self.payer.get_state_file().has_recent_failure() {
             Some("a transaction of the state file has just failed, as on a full disk")
         } else if self.is_blocked_by_server_user.load(Ordering::Relaxed) {
             Some(
@@ -112,7 +112,7 @@ pub async fn get_health(State(gateway): State<Arc<Gateway>>) -> Result<&'static 
             let _permit = permit;
             gateway
                 .payer
-                .get_record()
+                .get_state_file()
                 .count_paid_references()
                 .await
                 .ok()

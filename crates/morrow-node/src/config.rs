@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_core::Ticket;
+use morrow_keys::SealingConfig;
 use morrow_types::{Change, MemberId, read_text_file};
 use serde::{Deserialize, Serialize};
-
-use crate::SealingConfig;
 
 const MAX_THREAD_COUNT: usize = 256;
 const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;

@@ -23,17 +23,17 @@ use crate::api::{ApiParts, Authenticator, spawn_api};
 use crate::clock::Clock;
 use crate::descriptors::{check_client_count, reserve_descriptors};
 use crate::driver::{Driver, InputSender};
+use crate::event_recorder::EventRecorder;
 use crate::http::{Reporter, spawn_http};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
-use crate::observer::Observer;
 use crate::peer::{
     Connector, Handshaker, Mesh, MeshHandle, PeerAddresses, Registry, Wakeup, spawn_bulk_thread,
 };
 use crate::reload::Reloader;
 use crate::snapshot::SnapshotCell;
 use crate::storage::{
-    self, BlockServer, Reader, TombstoneFetcher, TombstoneServer, spawn_data_log,
+    self, BlockServer, Reader, SenderSummaryFetcher, SenderSummaryServer, spawn_data_log,
     spawn_evidence_replicator, spawn_vote_log,
 };
 use crate::threads::{Supervisor, ThreadClass};
@@ -165,7 +165,7 @@ impl Starter<'_> {
         // Set before the listener starts, so that no departed member is admitted.
         setup.keyring.roster.set_table(Arc::new(PeerTable {
             configuration: membership.configuration.clone(),
-            guests: Vec::new(),
+            non_member_peers: Vec::new(),
         }));
         let (mut control, control_handle) = self.create_mesh(Channel::Control)?;
         let (mut bulk, bulk_handle) = self.create_mesh(Channel::Bulk)?;
@@ -200,7 +200,7 @@ impl Starter<'_> {
         let (vote_log, vote_thread) = spawn_vote_log(supervisor, opened.vote_log, reader.clone())?;
         let (data_log, data_thread) =
             spawn_data_log(supervisor, opened.data_log, reader.clone(), height_sender)?;
-        let (fetcher, tombstone_inbox) = TombstoneFetcher::spawn(
+        let (fetcher, sender_summary_inbox) = SenderSummaryFetcher::spawn(
             supervisor,
             reader.blocks.clone(),
             snapshot.clone(),
@@ -232,12 +232,12 @@ impl Starter<'_> {
             workers: self.spawn_workers(&inputs)?,
             vote_log,
             data_log,
-            tombstone_server: TombstoneServer::spawn(
+            sender_summary_server: SenderSummaryServer::spawn(
                 supervisor,
                 reader.clone(),
                 meshes[1].clone(),
             )?,
-            tombstone_inbox,
+            sender_summary_inbox,
             evidence_inbox: spawn_evidence_replicator(
                 supervisor,
                 setup,
@@ -249,7 +249,7 @@ impl Starter<'_> {
             activity: ActivityMonitor::new(),
             membership,
             roster: setup.keyring.roster.clone(),
-            observer: Observer::new(metrics.clone(), setup.network, recorder),
+            event_recorder: EventRecorder::new(metrics.clone(), setup.network, recorder),
             snapshot,
             turn_seconds: metrics.turn_seconds.clone(),
         };
@@ -305,7 +305,7 @@ impl Starter<'_> {
         spawn_http(listener, reporter);
     }
 
-    fn spawn_disk_checks(&self, reader: Reader, fetcher: TombstoneFetcher) -> Result<()> {
+    fn spawn_disk_checks(&self, reader: Reader, fetcher: SenderSummaryFetcher) -> Result<()> {
         let (checker, directory) = (reader.clone(), self.setup.config.data_directory.clone());
         let maintain = move || checker.maintain_storage(&directory);
         (self.supervisor).spawn("disk-check", ThreadClass::Data, maintain)?;

@@ -192,16 +192,10 @@ impl Snapshot {
             (count < required_count).then(|| {
                 let absent: Vec<u16> = absent.collect();
                 let reason = format!("{count} of {required_count} required validators are in service; out of service: {absent:?}");
-                let reason = match count + absent.len() < self.status.members.len() {
-                    true => format!("{reason}; some of the others get no timely votes from each other, or their clocks disagree"),
-                    false => reason,
-                };
+                let reason = if count + absent.len() < self.status.members.len() { format!("{reason}; some of the others get no timely votes from each other, or their clocks disagree") } else { reason };
                 let mut faulty = absent;
                 faulty.retain(|id| is_proven_faulty(&self.status.peers[usize::from(*id)]));
-                match faulty.is_empty() {
-                    true => reason,
-                    false => format!("{reason}; proven faulty in this epoch: {faulty:?}"),
-                }
+                if faulty.is_empty() { reason } else { format!("{reason}; proven faulty in this epoch: {faulty:?}") }
             })
         });
         let mut changes = self.status.packages.iter();
@@ -228,9 +222,12 @@ impl Snapshot {
     /// Returns why the epoch of `change` could not spare a validator, if it could not. A member's
     /// claim to be prepared outlasts its connection, so a disconnected member counts as absent.
     fn get_next_epoch_reason(&self, change: &PackageStatus) -> Option<String> {
-        let is_lost = |id: MemberId| match self.status.members.contains(&id) {
-            true => !self.is_in_service(id) || self.status.may_lose_clock_support(change, id),
-            false => !self.registry.is_connected(id),
+        let is_lost = |id: MemberId| {
+            if self.status.members.contains(&id) {
+                !self.is_in_service(id) || self.status.may_lose_clock_support(change, id)
+            } else {
+                !self.registry.is_connected(id)
+            }
         };
         let absent = Vec::from_iter(change.iter_absent_members(is_lost).map(|id| id.0));
         let is_staying = |id: MemberId| change.members.contains(&id) && self.is_in_service(id);
@@ -308,9 +305,10 @@ impl Snapshot {
         };
         let members = self.iter_validators().map(MemberId::as_usize);
         let missing: Vec<usize> = members.filter(|id| !has_vote(&status.peers[*id])).collect();
-        let round = match is_storing {
-            true => format!("block {}", status.durable_height.plus(1)),
-            false => format!("view {}", status.view),
+        let round = if is_storing {
+            format!("block {}", status.durable_height.plus(1))
+        } else {
+            format!("view {}", status.view)
         };
         let vote_count = status.members.len() - missing.len();
         format!(
@@ -319,8 +317,9 @@ impl Snapshot {
     }
 
     fn get_out_of_service_reason(&self) -> Option<String> {
-        let twin = (self.status.has_twin).then_some("another process uses this validator's key");
-        (twin.map(str::to_owned))
+        let duplicate_instance = (self.status.has_duplicate_instance)
+            .then_some("another process uses this validator's key");
+        (duplicate_instance.map(str::to_owned))
             .or_else(|| self.describe_unready_reason())
             .or_else(|| self.get_abstention_reason())
             .or_else(|| {

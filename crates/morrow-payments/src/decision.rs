@@ -7,12 +7,12 @@ use morrow_types::{MAX_MEMO_BYTES, TransferId};
 use crate::id::{Tag, get_tag};
 use crate::notation::Notation;
 use crate::payment::truncate_digest;
-use crate::record::{CompetingAttempt, Entry, KeyPrefix, Settlement, Tables};
 use crate::similarity::{
     Similarity, UNNAMED_KEY, confirm_match, create_swap_search, format_similarity_key,
     swap_day_and_month,
 };
 use crate::spelling::{Resolution, name_entry, resolve_reference};
+use crate::state_file::{CompetingAttempt, Entry, KeyPrefix, Settlement, Tables};
 use crate::{Order, Origin, Reference};
 
 /// Why an order is not paid. Each message continues "reference R".

@@ -142,9 +142,10 @@ fn format_quantity(text: &str) -> Option<String> {
         return None;
     }
     let value = parse_for_rounding(number)?;
-    let number = match prefix.contains(|it: char| it.is_ascii_digit()) {
-        true => format!("{value:06.2}"),
-        false => format!("{value:.2}"),
+    let number = if prefix.contains(|it: char| it.is_ascii_digit()) {
+        format!("{value:06.2}")
+    } else {
+        format!("{value:.2}")
     };
     Some([prefix, &number.replace('.', separator), suffix].concat())
 }

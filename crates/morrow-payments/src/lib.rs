@@ -9,7 +9,7 @@
 //! 2. An id is signed only after the log has shown that the reference's ids of all earlier slots
 //!    expired without being ordered.
 //!
-//! The [`Record`] caches what the log has shown, and up to which block. An old copy of it therefore
+//! The [`StateFile`] caches what the log has shown, and up to which block. An old copy of it therefore
 //! makes a [`Payer`] read more of the log, and does not make it pay again. Each read of it is
 //! verified, so neither does a damaged one.
 
@@ -23,21 +23,21 @@ mod notation;
 mod originals;
 mod payer;
 mod payment;
-mod record;
 mod reference;
 mod run;
 mod similar_rows;
 mod similarity;
 mod spelling;
+mod state_file;
 mod submissions;
 
 pub use decision::{ReferenceState, Refusal};
 pub use log::{LogImport, LogSpan};
 pub use payer::{Payer, PayerConfig, PaymentStatus, StoredReceipts};
 pub use payment::{Order, Origin, Payment};
-pub use record::{Record, Settlement};
 pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
 pub use similar_rows::find_similar_pair;
+pub use state_file::{Settlement, StateFile};
 
 /// Returns a regular expression that is compiled once.
 macro_rules! get_regex {

@@ -11,9 +11,9 @@ use anyhow::Result;
 use crate::Order;
 use crate::encoding::remove_diacritics;
 use crate::id::{Tag, TagKey};
-use crate::record::{KeyPrefix, Tables};
 use crate::reference::normalize_text;
 use crate::similarity::UNNAMED_KEY;
+use crate::state_file::{KeyPrefix, Tables};
 
 /// Bounds the time for which a transaction delays other processes.
 const MAX_TAGS_PER_PAGE: usize = 4096;

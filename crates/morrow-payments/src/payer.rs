@@ -14,9 +14,9 @@ use tokio::time::{Instant, timeout};
 use crate::decision::find_state;
 use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height, record_branch};
 use crate::originals::UnnamedTags;
-use crate::run::{Pass, Run};
+use crate::run::{Pass, PaymentRun};
 use crate::submissions::Submissions;
-use crate::{Order, Record, Reference, ReferenceState, Refusal, Settlement};
+use crate::{Order, Reference, ReferenceState, Refusal, Settlement, StateFile};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 /// A block is overdue this long after two block intervals.
@@ -28,7 +28,7 @@ pub struct PayerConfig {
     /// The limit on a payment's waits for the network. The default is the client's default timeout.
     pub timeout: Option<Duration>,
     /// Which receipts the record keeps, at about 1 KB each, so that they outlast pruning. It also
-    /// keeps those of another copy's payments, unless [`Record::set_receipt_storage`] has disabled that.
+    /// keeps those of another copy's payments, unless [`StateFile::set_receipt_storage`] has disabled that.
     pub stored_receipts: StoredReceipts,
 }
 
@@ -82,10 +82,10 @@ pub struct Payer {
 }
 
 impl Payer {
-    /// `record` must have been opened for the network of `client`.
-    pub fn new(client: Client, record: Record, config: PayerConfig) -> Self {
+    /// `state_file` must have been opened for the network of `client`.
+    pub fn new(client: Client, state_file: StateFile, config: PayerConfig) -> Self {
         let network = client.get_network();
-        assert_eq!(record.account.network.id, network.id);
+        assert_eq!(state_file.account.network.id, network.id);
         Self {
             stores_receipts: config.stored_receipts != StoredReceipts::None,
             submissions: Submissions::default(),
@@ -97,7 +97,7 @@ impl Payer {
             verifier: Mutex::new(client.create_receipt_verifier()),
             log: LogReader::new(
                 client,
-                record,
+                state_file,
                 config.timeout,
                 config.stored_receipts == StoredReceipts::All,
             ),
@@ -125,8 +125,8 @@ impl Payer {
     }
 
     /// Returns the record.
-    pub fn get_record(&self) -> &Record {
-        &self.log.record
+    pub fn get_state_file(&self) -> &StateFile {
+        &self.log.state_file
     }
 
     /// Returns the status of each order that needs no sending, and sends nothing. Unless the record
@@ -135,7 +135,7 @@ impl Payer {
     /// a spreadsheet's reference for its notation, so check a whole file before paying any of it.
     /// An order with an unknown result is unchecked.
     pub async fn check_orders(&self, orders: Arc<[Order]>) -> Result<Vec<Option<PaymentStatus>>> {
-        let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
+        let mut run = PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts);
         if self.catch_up.get() != Some(&Ok(())) {
             run.decide_orders(Pass::Offline).await?;
         }
@@ -159,7 +159,7 @@ impl Payer {
     /// after the timeout at the latest. An error is one of the record's file. The call can be
     /// cancelled or repeated at any time.
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
-        let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
+        let mut run = PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts);
         let stall = Duration::from_millis(self.stall_ms.load(Ordering::Relaxed));
         let started_at = Instant::now() - stall.min(self.get_timeout());
         run.pay_orders(self.log.timeout_started_at.unwrap_or(started_at))
@@ -175,7 +175,7 @@ impl Payer {
         &self,
         orders: Arc<[Order]>,
     ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
-        let mut run = Run::new(&self.log, &self.submissions, orders, self.stores_receipts);
+        let mut run = PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts);
         run.receipts.resize(run.statuses.len(), None);
         run.pay_orders(Instant::now()).await?;
         self.raise_paid_height(&run);
@@ -192,7 +192,7 @@ impl Payer {
     pub async fn look_up_reference(&self, reference: Reference) -> Result<ReferenceState> {
         let read_state = || {
             let reference = reference.clone();
-            (self.log.record).execute(move |tables| find_state(tables, &reference))
+            (self.log.state_file).execute(move |tables| find_state(tables, &reference))
         };
         if let Some(state @ ReferenceState::Paid(_)) = read_state().await? {
             let check = timeout(MAX_FRESHNESS_WAIT, self.log.check_recorded_payments());
@@ -212,15 +212,18 @@ impl Payer {
 
     /// Returns the receipt of `settlement`, from the record or else from the validators.
     pub async fn fetch_receipt(&self, settlement: Settlement) -> Result<Receipt> {
-        let record = &self.log.record;
-        let receipt = match record.execute(move |it| it.get_receipt(settlement)).await? {
+        let state_file = &self.log.state_file;
+        let receipt = match state_file
+            .execute(move |it| it.get_receipt(settlement))
+            .await?
+        {
             Some(stored) if stored.has_valid_checksum => return Ok(stored.receipt),
             Some(stored) if self.is_valid(&stored.receipt) => stored.receipt,
             _ => self.request_receipt(settlement).await?,
         };
         if self.stores_receipts {
             let receipt = receipt.clone();
-            drop(record.execute(move |tables| tables.put_receipt(&receipt)));
+            drop(state_file.execute(move |tables| tables.put_receipt(&receipt)));
         }
         Ok(receipt)
     }
@@ -275,19 +278,21 @@ impl Payer {
     /// other copy of the record paid in them, and that the network has lost no block that it has read.
     /// Returns whether it skipped any. A node's older blocks can end at a gap, which needs another call.
     pub async fn skip_pruned_blocks(&self) -> Result<bool> {
-        let record = &self.log.record;
-        let next_height = record.execute(|it| Ok(it.get_cursor().next_height)).await?;
+        let state_file = &self.log.state_file;
+        let next_height = state_file
+            .execute(|it| Ok(it.get_cursor().next_height))
+            .await?;
         let height = find_first_height(&self.log.client, next_height).await?;
         let latest = self.log.client.fetch_latest_header().await?;
-        record_branch(&self.log.client, record, &latest).await?;
-        record.execute(move |it| it.skip_blocks(height)).await?;
+        record_branch(&self.log.client, state_file, &latest).await?;
+        state_file.execute(move |it| it.skip_blocks(height)).await?;
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));
         }
         Ok(height > next_height)
     }
 
-    fn raise_paid_height(&self, run: &Run) {
+    fn raise_paid_height(&self, run: &PaymentRun) {
         for status in &run.statuses {
             if let Some(PaymentStatus::Paid {
                 settlement,
@@ -310,7 +315,7 @@ impl Payer {
         match self
             .log
             .client
-            .get_receipt(self.log.record.get_sender(), id)
+            .get_receipt(self.log.state_file.get_sender(), id)
             .await?
         {
             Lookup::Found(receipt) => Ok(receipt),

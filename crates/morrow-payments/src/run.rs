@@ -14,9 +14,9 @@ use tokio::time::Instant;
 use crate::decision::{
     Attempt, Decision, check_order, decide_order, find_rewriting, start_attempt,
 };
-use crate::log::{LogReader, Progress, UncomparedRecord};
+use crate::log::{LogReader, Progress, UncomparedStateFile};
 use crate::originals::UnnamedTags;
-use crate::record::Tables;
+use crate::state_file::Tables;
 use crate::submissions::Submissions;
 use crate::{Order, Origin, PaymentStatus, Refusal};
 
@@ -39,7 +39,7 @@ pub enum Pass {
     Send,
 }
 
-pub struct Run<'a> {
+pub struct PaymentRun<'a> {
     log: &'a LogReader,
     submissions: &'a Submissions,
     orders: Arc<[Order]>,
@@ -62,7 +62,7 @@ struct Outcomes {
     expired_ids: Vec<TransferId>,
 }
 
-impl<'a> Run<'a> {
+impl<'a> PaymentRun<'a> {
     pub fn new(
         log: &'a LogReader,
         submissions: &'a Submissions,
@@ -136,12 +136,12 @@ impl<'a> Run<'a> {
                 return Ok(None);
             };
             let (orders, indexes) = &*input;
-            // The follower reports an obstacle only after the commit that has moved the cursor.
-            let obstacle = match pass {
-                Pass::Send => tables.find_obstacle()?,
+            // The follower reports a blocking condition only after the commit that has moved the cursor.
+            let blocking_condition = match pass {
+                Pass::Send => tables.find_blocking_condition()?,
                 Pass::Offline | Pass::Check => None,
             };
-            let decide = match (pass, &obstacle) {
+            let decide = match (pass, &blocking_condition) {
                 (Pass::Send, None) => start_attempt,
                 (Pass::Check, _) => check_order,
                 _ => decide_order,
@@ -160,18 +160,19 @@ impl<'a> Run<'a> {
                 }
                 decisions.push((index, decision));
             }
-            Ok(Some((decisions, receipts, obstacle)))
+            Ok(Some((decisions, receipts, blocking_condition)))
         };
         let job = self
             .log
-            .record
+            .state_file
             .execute(|tables| tables.run_cancellable(decide_all));
-        let (decisions, receipts, obstacle) = job.await?.context("the job was cancelled")?;
+        let (decisions, receipts, blocking_condition) =
+            job.await?.context("the job was cancelled")?;
         if !self.has_sent
             && decisions.iter().any(|it| matches!(it.1, Decision::Paid(_)))
             && let Err(error) = self.log.check_recorded_payments().await
         {
-            let error = error.downcast::<UncomparedRecord>()?;
+            let error = error.downcast::<UncomparedStateFile>()?;
             self.finish_open_orders(&format!("{error}. {RETRY_ADVICE}"));
             return Ok(conflicts);
         }
@@ -197,8 +198,8 @@ impl<'a> Run<'a> {
                 }
             };
         }
-        if let Some(obstacle) = obstacle {
-            self.finish_open_orders(&obstacle.to_string());
+        if let Some(blocking_condition) = blocking_condition {
+            self.finish_open_orders(&blocking_condition.to_string());
         }
         Ok(conflicts)
     }
@@ -212,14 +213,14 @@ impl<'a> Run<'a> {
                 && !order.is_repeat_allowed
                 && !self.attempts.contains_key(index)
         });
-        let (indexes, record) = (Arc::<[usize]>::from_iter(indexes), &self.log.record);
+        let (indexes, state_file) = (Arc::<[usize]>::from_iter(indexes), &self.log.state_file);
         if indexes.is_empty() {
             return Ok(());
         }
         let (mut tags, mut has_next_page) = (unnamed_tags.clone().lock_owned().await, true);
         while has_next_page {
             let (orders, indexes) = (self.orders.clone(), indexes.clone());
-            let job = record.execute(move |tables| {
+            let job = state_file.execute(move |tables| {
                 Ok((
                     tags.load_page(tables, indexes.iter().map(|it| &orders[*it]))?,
                     tags,
@@ -227,7 +228,7 @@ impl<'a> Run<'a> {
             });
             (has_next_page, tags) = job.await?;
         }
-        let (orders, account) = (self.orders.clone(), record.account.clone());
+        let (orders, account) = (self.orders.clone(), state_file.account.clone());
         let list_matches = move |&index: &usize| {
             let originals = tags.list_matches(&account.tag_key, &orders[index]);
             originals.into_iter().map(move |original| (index, original))
@@ -239,7 +240,7 @@ impl<'a> Run<'a> {
             let fingerprint = self.orders[index].payment.compute_fingerprint();
             (
                 index,
-                record.execute(move |it| find_rewriting(it, fingerprint, &original)),
+                state_file.execute(move |it| find_rewriting(it, fingerprint, &original)),
             )
         }));
         for (index, job) in jobs {
@@ -257,9 +258,10 @@ impl<'a> Run<'a> {
     /// Gives each open order an unknown result, because waiting for the log failed with `message`.
     pub fn report_log_failure(&mut self, message: &str) {
         let needs_user = self.log.watch_progress().borrow().needs_user();
-        match needs_user {
-            true => self.finish_open_orders(message),
-            false => self.finish_open_orders(&format!("{message}. {RETRY_ADVICE}")),
+        if needs_user {
+            self.finish_open_orders(message)
+        } else {
+            self.finish_open_orders(&format!("{message}. {RETRY_ADVICE}"))
         }
     }
 
@@ -279,7 +281,7 @@ impl<'a> Run<'a> {
                 let interval_ms = log.client.get_parameters().block_interval_ms;
                 let age_ms = head.received_at.elapsed().as_millis() as u64;
                 let next_block_ms = block_ms + (age_ms + 1).next_multiple_of(interval_ms);
-                let schedule = log.record.account.schedule;
+                let schedule = log.state_file.account.schedule;
                 block_ms >= min_block_ms
                     && (schedule.get_slot(next_block_ms) == schedule.get_slot(block_ms)
                         || height >= *max_height.get_or_init(|| height.plus(2)))
@@ -310,7 +312,8 @@ impl<'a> Run<'a> {
         let recorded = transfers
             .iter()
             .filter(|(index, _)| self.attempts[index].is_recorded);
-        let in_flight = (log.record.account).mark_in_flight(recorded.map(|(_, it)| it.to_ref()));
+        let in_flight =
+            (log.state_file.account).mark_in_flight(recorded.map(|(_, it)| it.to_ref()));
         let mut receiver = self.start_submissions(transfers).await;
         // Once the record is past the ids' range, it knows each result without a validator's word.
         let get_end_ms = |index| match self.attempts[&index] {
@@ -337,7 +340,7 @@ impl<'a> Run<'a> {
             self.report_unknown(index, UnknownCause::NoAnswer);
         }
         let stores_receipts = self.stores_receipts;
-        let commit = log.record.execute(move |tables: &mut Tables| {
+        let commit = log.state_file.execute(move |tables: &mut Tables| {
             let _in_flight = in_flight;
             for receipt in &outcomes.receipts {
                 tables.settle_transfer(receipt, stores_receipts)?;
@@ -345,9 +348,10 @@ impl<'a> Run<'a> {
             (outcomes.expired_ids.into_iter()).try_for_each(|id| tables.remove_attempt_by_id(id))
         });
         // A caller that gets the receipts needs no commit: after a crash the log supplies them.
-        match self.receipts.is_empty() {
-            true => commit.await,
-            false => Ok(()),
+        if self.receipts.is_empty() {
+            commit.await
+        } else {
+            Ok(())
         }
     }
 
@@ -356,7 +360,7 @@ impl<'a> Run<'a> {
         let attempts: Vec<_> = indexes
             .map(|index| (index, self.attempts[&index]))
             .collect();
-        let (orders, account) = (self.orders.clone(), self.log.record.account.clone());
+        let (orders, account) = (self.orders.clone(), self.log.state_file.account.clone());
         let sign = move |(index, attempt): (usize, _)| {
             Ok((index, account.sign_order(&orders[index], attempt)?))
         };
@@ -496,7 +500,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::{Payment, Record};
+    use crate::{Payment, StateFile};
 
     #[tokio::test]
     async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {
@@ -512,10 +516,10 @@ mod tests {
         let nodes = serde_json::from_value(nodes).unwrap();
         let client = Client::new(network, Arc::new(verifier), &nodes, ClientConfig::default());
         let directory = tempfile::tempdir().unwrap();
-        let record = Record::open(&directory.path().join("state"), &key, &network, true);
+        let state_file = StateFile::open(&directory.path().join("state"), &key, &network, true);
         let log = LogReader::new(
             client.unwrap(),
-            record.unwrap(),
+            state_file.unwrap(),
             Some(Duration::ZERO),
             false,
         );
@@ -531,7 +535,7 @@ mod tests {
             is_repeat_allowed: false,
         };
         let submissions = Submissions::default();
-        let mut run = Run::new(&log, &submissions, [order].into(), false);
+        let mut run = PaymentRun::new(&log, &submissions, [order].into(), false);
         run.decide_orders(Pass::Send).await.unwrap();
         let outcome = Outcome::Unknown(UnknownCause::UnconfirmedExpiry);
         run.handle_outcome(0, outcome, &mut Outcomes::default())

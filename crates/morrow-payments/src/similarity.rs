@@ -263,9 +263,10 @@ impl Date {
         let is_year_first = self.format.starts_with('Y');
         match *self.fields {
             [first, second, third] => {
-                let readings: &[_] = match is_year_first {
-                    true => &[(first, second, third)],
-                    false => &[(third, first, second), (third, second, first)],
+                let readings: &[_] = if is_year_first {
+                    &[(first, second, third)]
+                } else {
+                    &[(third, first, second), (third, second, first)]
                 };
                 for (year, month, day) in readings
                     .iter()

@@ -8,8 +8,8 @@ use anyhow::Result;
 
 use crate::Reference;
 use crate::id::Tag;
-use crate::record::{Entry, KeyPrefix, Tables};
 use crate::similarity::format_similarity_key;
+use crate::state_file::{Entry, KeyPrefix, Tables};
 
 pub enum Resolution {
     /// No spelling of the reference has an entry. This is the shared tag.

@@ -101,9 +101,12 @@ pub fn escape_controls<'a>(text: &'a str, allowed: &[char]) -> Cow<'a, str> {
     if !text.contains(needs_escape) {
         return text.into();
     }
-    let escape = |character: char| match needs_escape(character) {
-        true => format!("\\u{:04x}", u32::from(character)),
-        false => character.to_string(),
+    let escape = |character: char| {
+        if needs_escape(character) {
+            format!("\\u{:04x}", u32::from(character))
+        } else {
+            character.to_string()
+        }
     };
     text.chars().map(escape).collect()
 }

@@ -168,7 +168,7 @@ impl Machine for WeakMachine {
     fn get_status(&self, now: Now) -> Status {
         let mut status = self.machine.get_status(now);
         if self.weakening == Weakening::RunningMeansWhole {
-            (status.is_whole, status.voting) = (true, VotingState::Voting);
+            (status.has_retained_history, status.voting) = (true, VotingState::Voting);
             status.is_recovered = true;
             let indexes = (0..status.members.len() as u16).map(morrow_types::ValidatorIndex);
             let claim = Arc::new(morrow_types::HealthClaim {

@@ -137,11 +137,13 @@ impl Weakening {
                 validator.replace_skip_list(Box::new(list));
             }
             Self::UnjustifiedEndorsement => {
-                rules.find_justification =
-                    |ranks, digest| match ranks.iter().any(|rank| rank.candidate == Some(*digest)) {
-                        true => Some(Justification::Candidate),
-                        false => Some(Justification::Closures),
+                rules.find_justification = |ranks, digest| {
+                    if ranks.iter().any(|rank| rank.candidate == Some(*digest)) {
+                        Some(Justification::Candidate)
+                    } else {
+                        Some(Justification::Closures)
                     }
+                }
             }
             Self::FullSkipList => validator.replace_skip_list(Box::new(FullSkipList)),
             Self::StaleViewTimeout => rules.reset_timeout = |_| {},

@@ -65,9 +65,10 @@ impl Attack for BackdateAccusations {
         let is_stalling = matches!(message, Message::Propose { .. } | Message::Repropose { .. })
             && member.view.0 >= member.deadlines.skip_views
             && self.has_honest_accusation(member, member.index);
-        match is_stalling {
-            true => member.count_action("silent-leader"),
-            false => self.withholding.intercept_send(member, to, message),
+        if is_stalling {
+            member.count_action("silent-leader")
+        } else {
+            self.withholding.intercept_send(member, to, message)
         }
     }
 

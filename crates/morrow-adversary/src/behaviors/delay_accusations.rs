@@ -22,9 +22,10 @@ impl Attack for DelayAccusations {
         let mut random = member.create_shared_random("delay-accusations", view.0);
         let honest = member.coalition.honest;
         // With f targets, exactly f + 1 honest validators can hold the accusation.
-        let target_count = match random.bool() {
-            true => member.coalition.members.len(),
-            false => random.usize(1..=honest.len()),
+        let target_count = if random.bool() {
+            member.coalition.members.len()
+        } else {
+            random.usize(1..=honest.len())
         };
         // Another proposer's listing can evict the leader.
         let proposers = match random.u8(..4) {

@@ -29,9 +29,10 @@ impl Attack for FloodStatements {
         let target_count = member.get_count(Parameter::StatementTargetCount);
         let targets = member.draw_honest(TARGET_DRAW, target_count);
         let statements = draw_statements(member, MAX_REPORTED_IDS);
-        let message = match member.random.bool() {
-            true => Message::Report(statements),
-            false => Message::ReportSnapshot(statements),
+        let message = if member.random.bool() {
+            Message::Report(statements)
+        } else {
+            Message::ReportSnapshot(statements)
         };
         member.count_action("false-statements");
         member.send(targets, message);

@@ -104,9 +104,10 @@ impl Attack for RandomConsensus {
         } else if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
             let is_finalization = matches!(certificate.subject, Subject::Finalize { .. });
             let message = Message::Certificate(Arc::new(certificate));
-            match is_finalization && member.random.u8(..8) > 0 {
-                true => self.finalizations.push(message),
-                false => self.send_alone(member, message),
+            if is_finalization && member.random.u8(..8) > 0 {
+                self.finalizations.push(message)
+            } else {
+                self.send_alone(member, message)
             }
         }
     }

@@ -184,9 +184,10 @@ fn send_mixed_indexes(member: &mut Member, batch: &Batch, quorum: ValidatorSet) 
 
 fn send_fragment(member: &mut Member, fragment: Fragment) {
     let (to, message) = (fragment.index, Message::Fragment(Arc::new(fragment)));
-    match to == member.index {
-        true => member.broadcast(message),
-        false => member.send_to(to, message),
+    if to == member.index {
+        member.broadcast(message)
+    } else {
+        member.send_to(to, message)
     }
 }
 

@@ -6,9 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
 use morrow_dkg::{MessageSet, Participant};
-use morrow_node::{
-    GENESIS_FILE_NAME, ValidatorKeys, create_public_file, write_validator_directory,
-};
+use morrow_keys::{ValidatorKeys, create_public_file};
+use morrow_node::{GENESIS_FILE_NAME, write_validator_directory};
 use morrow_types::{Genesis, ValidatorIndex, encode};
 
 use crate::channel::Channel;

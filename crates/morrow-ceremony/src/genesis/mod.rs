@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
 use morrow_dkg::{Card, MessageSet, Participant, Roster, Round, StepOptions};
-use morrow_node::{CONFIG_FILE_NAME, Config, ValidatorKeys};
+use morrow_keys::ValidatorKeys;
+use morrow_node::{CONFIG_FILE_NAME, Config};
 use morrow_types::{Genesis, ValidatorIndex};
 use serde::Serialize;
 
@@ -62,19 +63,19 @@ pub fn step_ceremony(
     let (mut state, mut participant) = MemberState::load_founder(directory)?;
     let channel = Channel::read(channel, &mut state.message_set)?;
     // Even without its secret, the member restores the files that the channel has lost.
-    let mut obstacle = None;
+    let mut blocking_condition = None;
     if participant.is_none() && !state.message_set.is_complete() {
         match load_finished_participant(&state, config_path) {
             Ok(loaded) => participant = Some(loaded),
             Err(error) => {
-                obstacle = Some(format!(
+                blocking_condition = Some(format!(
                     "this member's secret is in its validator's key file, so pass that validator's --config: {error:#}"
                 ));
             }
         }
     }
     let mut report = advance_member(&mut state, participant.as_ref(), &channel, options)?;
-    report.obstacle = report.obstacle.or(obstacle);
+    report.blocking_condition = report.blocking_condition.or(blocking_condition);
     Ok(report)
 }
 

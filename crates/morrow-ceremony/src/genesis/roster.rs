@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use morrow_dkg::{Card, Roster, RosterFile};
-use morrow_node::create_public_file;
+use morrow_keys::create_public_file;
 use morrow_types::{LaneSettings, Parameters};
 
 use crate::files::{format_json, load_json};

@@ -6,9 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::SigningKey;
 use morrow_dkg::{CardState, MemberSecret, ProposedChange};
-use morrow_node::{
-    CardFile, Config, create_sealed_file, get_card_path, list_card_files, read_sealed_file,
-};
+use morrow_keys::{create_sealed_file, read_sealed_file};
+use morrow_node::{CardFile, Config, get_card_path, list_card_files};
 use morrow_types::MemberId;
 use zeroize::Zeroizing;
 
@@ -93,9 +92,10 @@ impl OwnCard {
     pub fn move_secret(&self, config: &Config, state: CardState) -> Result<()> {
         let file = self.secret.describe_file(config, state);
         self.secret.save(config, &file)?;
-        match file.path == self.file.path {
-            true => Ok(()),
-            false => delete_file(&self.file.path),
+        if file.path == self.file.path {
+            Ok(())
+        } else {
+            delete_file(&self.file.path)
         }
     }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_dkg::CardState;
-use morrow_node::{StoredShare, ValidatorKeys, get_share_label, save_epoch_keys};
+use morrow_keys::ValidatorKeys;
+use morrow_node::{StoredShare, get_share_label, save_epoch_keys};
 use morrow_types::Configuration;
 
 use super::KeyStore;
@@ -33,9 +34,10 @@ pub fn finish_resharing(
         )
     })?;
     // After the handover, another member's open complaint must not keep this one from voting.
-    let next = match change.is_active() {
-        true => state.message_set.get_decided_configuration(),
-        false => state.message_set.build_configuration(),
+    let next = if change.is_active() {
+        state.message_set.get_decided_configuration()
+    } else {
+        state.message_set.build_configuration()
     };
     let next = Arc::new(next.context(INCOMPLETE_MESSAGE)?);
     let share = (participant.compute_share(&state.message_set)).context(

@@ -4,9 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
-use morrow_node::{
-    CONFIG_FILE_NAME, GENESIS_FILE_NAME, create_public_file, initialize_data_directory,
-};
+use morrow_keys::create_public_file;
+use morrow_node::{CONFIG_FILE_NAME, GENESIS_FILE_NAME, initialize_data_directory};
 use morrow_storage::{FileDisk, Options, StorageError, create_directory};
 use morrow_types::{Genesis, LogRecord, MemberId, View};
 

@@ -117,12 +117,13 @@ impl KeyStore {
         let seal_file = |(label, path): (String, PathBuf)| {
             let name = path.display();
             Ok(
-                match sealing
+                if sealing
                     .seal_file(&path, &label)
                     .with_context(|| format!("cannot seal {name}"))?
                 {
-                    true => format!("Sealed {name} with label {label}"),
-                    false => format!("{name} is already sealed"),
+                    format!("Sealed {name} with label {label}")
+                } else {
+                    format!("{name} is already sealed")
                 },
             )
         };
@@ -235,13 +236,14 @@ impl KeyStore {
 
     pub(super) fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {
         let directory = &self.config.data_directory;
-        let records = match directory.try_exists()? {
-            true => read_epochs(
+        let records = if directory.try_exists()? {
+            read_epochs(
                 FileDisk::open_read_only(directory)?,
                 &self.genesis.to_network(),
             )
-            .with_context(|| format!("cannot read the handovers in {}", directory.display()))?,
-            false => Vec::new(),
+            .with_context(|| format!("cannot read the handovers in {}", directory.display()))?
+        } else {
+            Vec::new()
         };
         let handover = (records.iter().filter_map(EpochRecord::get_handover))
             .max_by_key(|handover| handover.get_epoch());

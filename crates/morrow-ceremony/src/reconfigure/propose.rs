@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use morrow_dkg::{ChangeFile, ProposedChange, ResharingCard};
-use morrow_node::create_public_file;
+use morrow_keys::create_public_file;
 use morrow_types::{Change, EpochMember, LanePolicy, MemberId};
 
 use super::change_file::{CHANGE_FILE_NAME, check_protocol_version};

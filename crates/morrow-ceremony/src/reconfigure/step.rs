@@ -45,9 +45,10 @@ impl Session {
         let proposed = &change.proposed;
         let roster = create_roster(channel, proposed)?;
         // Once the change is active, refusing a used card would only leave the member without a share.
-        let card = match change.is_active() {
-            true => store.find_card(proposed)?,
-            false => store.find_usable_card(proposed)?,
+        let card = if change.is_active() {
+            store.find_card(proposed)?
+        } else {
+            store.find_usable_card(proposed)?
         };
         ensure!(
             card.is_some() || store.keys.find_share(&proposed.current).is_some(),
@@ -136,10 +137,10 @@ pub fn step_resharing(
         (store.keys.get_member()).is_some_and(|id| proposed.change.find_member(id).is_some());
     if let Some(refusal) = refusal {
         report
-            .obstacle
+            .blocking_condition
             .get_or_insert(describe_refusal(store, &refusal));
     } else if recipient.is_none() && is_next_member {
-        report.obstacle = Some(store.describe_missing_card(
+        report.blocking_condition = Some(store.describe_missing_card(
             "the change has no card whose secret this member holds, so it will get no share",
         ));
     }

@@ -145,9 +145,10 @@ impl<C> Submitter<C> {
         let clock_skew = Duration::from_millis(self.network.parameters.clock_skew_ms);
         // A claim that is early by the client's clock counts too, because that clock may be wrong.
         // It keeps only as many requests open as there are claims, so one false claim multiplies nothing.
-        let request_count = match now + clock_skew < pending.expires_at {
-            true => claim_count,
-            false => missing_count,
+        let request_count = if now + clock_skew < pending.expires_at {
+            claim_count
+        } else {
+            missing_count
         };
         // One more request is the attempt that is in flight or follows.
         let copy_count = request_count.saturating_sub(pending.other_holders.len() + 1);

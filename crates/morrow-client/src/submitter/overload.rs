@@ -192,9 +192,10 @@ impl<C> Submitter<C> {
             growth_period_count,
             dip_size,
             dip_period_count,
-            slow_period_count: match is_stalled {
-                true => MIN_GROWTH_PERIODS,
-                false => backlog.slow_period_count.saturating_sub(1),
+            slow_period_count: if is_stalled {
+                MIN_GROWTH_PERIODS
+            } else {
+                backlog.slow_period_count.saturating_sub(1)
             },
         };
     }

@@ -229,9 +229,10 @@ impl<C> Submitter<C> {
     /// whose validator `is_delivering` or not. Late receipts count, since an overload may have no others.
     fn is_withheld(&self, now: Duration, sent_at: Duration, is_delivering: bool) -> bool {
         let timeout = self.config.attempt_timeout;
-        let margin = match is_delivering {
-            true => STALE_FACTOR * timeout,
-            false => BACKLOG_MARGIN * self.get_delay_bound(),
+        let margin = if is_delivering {
+            STALE_FACTOR * timeout
+        } else {
+            BACKLOG_MARGIN * self.get_delay_bound()
         };
         now >= sent_at + STALE_FACTOR * timeout
             && self.late_frontier.confirmed_sent_at > sent_at + margin
@@ -298,9 +299,10 @@ impl<C> Submitter<C> {
         if now >= sent_at + STALE_FACTOR * timeout {
             self.links[validator.as_usize()].schedule_bypass(now, timeout);
         }
-        let is_allowed = match is_backlog {
-            true => self.links[validator.as_usize()].allow_comparison(now, timeout),
-            false => self.budgets.speculative.take_token(),
+        let is_allowed = if is_backlog {
+            self.links[validator.as_usize()].allow_comparison(now, timeout)
+        } else {
+            self.budgets.speculative.take_token()
         };
         if is_allowed {
             RetryAction::ResendOne

@@ -180,9 +180,12 @@ impl EpochTracker {
             }
         };
         let (node_count, quorum) = (self.indexes.len(), self.get_network().quorum);
-        result.map_err(|reason| match node_count < quorum {
-            true => ClientError::TooFewNodes { node_count, quorum },
-            false => ClientError::UnknownEpoch(reason),
+        result.map_err(|reason| {
+            if node_count < quorum {
+                ClientError::TooFewNodes { node_count, quorum }
+            } else {
+                ClientError::UnknownEpoch(reason)
+            }
         })
     }
 
@@ -199,9 +202,10 @@ impl EpochTracker {
             return result.and(Err(reason.to_owned()));
         }
         self.needs_survey.store(false, Ordering::Relaxed);
-        match survey.get_recoveries() == Some(known_recoveries) {
-            true => result,
-            false => self.wait_for_quorum().await,
+        if survey.get_recoveries() == Some(known_recoveries) {
+            result
+        } else {
+            self.wait_for_quorum().await
         }
     }
 
@@ -231,9 +235,10 @@ impl EpochTracker {
         let (awaited_sender, mut awaited_receiver) = mpsc::channel::<()>(1);
         for (position, target) in self.get_targets().iter().cloned().enumerate() {
             let (silence, latency) = (target.get_silence(), target.get_status_latency());
-            let report = match silence >= STATUS_TIMEOUT || latency >= MAX_STATUS_LATENCY {
-                true => StatusReport::Unreachable,
-                false => StatusReport::Missing,
+            let report = if silence >= STATUS_TIMEOUT || latency >= MAX_STATUS_LATENCY {
+                StatusReport::Unreachable
+            } else {
+                StatusReport::Missing
             };
             reports.push((target.connector.listed_member, report));
             let sender = (silence.max(latency) < grace_period).then(|| awaited_sender.clone());

@@ -15,9 +15,10 @@ impl Client {
     /// the signed status of a quorum of the current members.
     pub async fn has_epoch_started(&self, epoch: u64) -> Result<bool, ClientError> {
         let result = self.shared.epochs.prove_current_epoch().await;
-        match self.shared.epochs.has_reached(epoch) {
-            true => Ok(true),
-            false => result.map(|()| false),
+        if self.shared.epochs.has_reached(epoch) {
+            Ok(true)
+        } else {
+            result.map(|()| false)
         }
     }
 

@@ -133,9 +133,10 @@ impl EpochTracker {
             }
         }
         // The block is pruned. No recovery of this log has abandoned a height below all of them.
-        match recoveries.iter_heights().all(|it| height <= it) {
-            true => BlockStatus::Current,
-            false => BlockStatus::Unconfirmed,
+        if recoveries.iter_heights().all(|it| height <= it) {
+            BlockStatus::Current
+        } else {
+            BlockStatus::Unconfirmed
         }
     }
 

@@ -100,9 +100,10 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
-        match has_failure && unavailable_count < epochs.get_network().get_honest_threshold() {
-            true => Err(ClientError::UnconfirmedListing),
-            false => Ok(SenderHistory::Unavailable),
+        if has_failure && unavailable_count < epochs.get_network().get_honest_threshold() {
+            Err(ClientError::UnconfirmedListing)
+        } else {
+            Ok(SenderHistory::Unavailable)
         }
     }
 }

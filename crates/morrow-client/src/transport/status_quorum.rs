@@ -57,9 +57,10 @@ impl StatusQuorum {
             }
         }
         let honest_threshold = get_fault_count(node_count + unreachable_count) + 1;
-        let list_threshold = match self.is_complete {
-            true => honest_threshold,
-            false => honest_threshold.max(get_quorum(node_count)),
+        let list_threshold = if self.is_complete {
+            honest_threshold
+        } else {
+            honest_threshold.max(get_quorum(node_count))
         };
         let quorum = get_quorum(identities.len());
         let (ready_count, required_count) = (heights.len(), quorum.max(list_threshold));

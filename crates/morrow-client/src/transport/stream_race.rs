@@ -93,9 +93,10 @@ impl StreamRace {
         }
         self.streams.truncate(1);
         // No challenger was much faster, so they probably only took a share of the client's link.
-        let pause = match is_contested {
-            true => stall_timeout * take_backoff_factor(&mut self.pause_count),
-            false => Duration::ZERO,
+        let pause = if is_contested {
+            stall_timeout * take_backoff_factor(&mut self.pause_count)
+        } else {
+            Duration::ZERO
         };
         self.read_alone(context, Instant::now() + pause).await
     }

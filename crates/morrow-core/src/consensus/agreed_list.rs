@@ -26,7 +26,7 @@ use morrow_types::{Accusation, Network, ValidatorIndex, View};
 use super::accusations::{AccusationTable, EffectiveAccusations, NO_VIEW, iter_accusations};
 use super::skip_list::{SkipOutput, SkipPolicy};
 use crate::io::DeltaPercent;
-use crate::policy::delays::{ACCUSATION_GAP, ACCUSATION_RESEND_PERIOD, ACCUSATION_SPREAD};
+use crate::pacemaker::delays::{ACCUSATION_GAP, ACCUSATION_RESEND_PERIOD, ACCUSATION_SPREAD};
 
 /// A turn is judged within this many views, at this validator and at its peers.
 const MAX_TURN_AGE_VIEWS: u64 = 32;
@@ -234,9 +234,10 @@ impl SkipPolicy for AgreedList {
     /// Hostile validators can raise a supported view in thousands of small steps. The gap between
     /// broadcasts keeps that from multiplying this validator's traffic.
     fn get_deadline(&self) -> Duration {
-        match self.has_unsent_views {
-            true => self.broadcast_allowed_at,
-            false => self.resend_at,
+        if self.has_unsent_views {
+            self.broadcast_allowed_at
+        } else {
+            self.resend_at
         }
     }
 }

@@ -12,7 +12,7 @@ use morrow_types::{Message, Network, Proposal, STATEMENT_BYTES, ValidatorIndex, 
 
 use super::store::ViewStore;
 use crate::fetch::Fetcher;
-use crate::io::Io;
+use crate::io::Context;
 
 /// A chain is requested if its first view is more than this above the last sequenced one.
 const MAX_SINGLE_FETCH_VIEWS: u64 = 8;
@@ -38,7 +38,7 @@ impl AncestorFetcher {
 
     /// Requests the missing finalized proposal `key` and its ancestors above `base_view`. An open
     /// request is kept, or every answer to `GetProposal` would make its answer unrequested.
-    pub fn request_chain(&mut self, io: &Io, key: (View, Digest), base_view: View) {
+    pub fn request_chain(&mut self, io: &Context, key: (View, Digest), base_view: View) {
         self.raise_base_view(base_view);
         if key.0 > self.base_view.plus(MAX_SINGLE_FETCH_VIEWS)
             && self.fetcher.iter_keys().next().is_none()
@@ -56,7 +56,7 @@ impl AncestorFetcher {
         self.fetcher.retain(|_| false);
     }
 
-    pub fn poll_request(&mut self, io: &mut Io) {
+    pub fn poll_request(&mut self, io: &mut Context) {
         let base_view = self.base_view;
         self.fetcher
             .poll(io, |(view, digest)| Message::GetAncestors {
@@ -69,7 +69,7 @@ impl AncestorFetcher {
     /// Adds `proposals` to `store` if they are the whole requested chain, and returns whether they are.
     pub fn receive_chain(
         &mut self,
-        io: &Io,
+        io: &Context,
         store: &mut ViewStore,
         from: ValidatorIndex,
         proposals: &[Arc<Proposal>],

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use morrow_types::{Message, PeerTimes, Proposal, ValidatorIndex, View};
 
-use crate::io::{DeltaPercent, Io};
+use crate::io::{Context, DeltaPercent};
 
 /// The least time between two queries.
 const QUERY_INTERVAL: DeltaPercent = DeltaPercent(2000);
@@ -29,7 +29,7 @@ pub(crate) struct PeerClocks {
 
 impl PeerClocks {
     /// Returns whether the times of `proposal` deserve a vote. Answers can turn `false` into `true`.
-    pub fn check_times(&mut self, io: &mut Io, proposal: &Proposal) -> bool {
+    pub fn check_times(&mut self, io: &mut Context, proposal: &Proposal) -> bool {
         if io.clock.accepts_proposal(&io.network, proposal, None) {
             return true;
         }
@@ -45,7 +45,7 @@ impl PeerClocks {
     }
 
     /// Asks all peers for their witnessed times, unless a query is recent.
-    pub fn query_peers(&mut self, io: &mut Io) {
+    pub fn query_peers(&mut self, io: &mut Context) {
         if (self.query).is_none_or(|(_, sent_at)| io.now >= sent_at + io.get_delay(QUERY_INTERVAL))
         {
             let nonce = io.draw_bytes();
@@ -55,7 +55,7 @@ impl PeerClocks {
     }
 
     /// Returns a time that a quorum can accept, if f + 1 peers would refuse this validator's own.
-    pub fn find_earlier_time(&self, io: &Io) -> Option<u64> {
+    pub fn find_earlier_time(&self, io: &Context) -> Option<u64> {
         let low_ms = self
             .get_peer_times(io, io.network.get_honest_threshold())?
             .low_ms;
@@ -86,7 +86,7 @@ impl PeerClocks {
     }
 
     /// Returns the bounds that `answer_count` answers support.
-    fn get_peer_times(&self, io: &Io, answer_count: usize) -> Option<PeerTimes> {
+    fn get_peer_times(&self, io: &Context, answer_count: usize) -> Option<PeerTimes> {
         // A peer read its clock at some time since the query, however long its answer took.
         let (mut minimums, mut maximums): (Vec<_>, Vec<_>) = (self.answers.values())
             .map(|(time_ms, sent_at)| (*time_ms, io.now - *sent_at))

@@ -10,7 +10,7 @@
 
 use morrow_types::{Message, ValidatorIndex, View};
 
-use crate::io::Io;
+use crate::io::Context;
 
 pub(super) struct Readiness {
     /// The highest view that each validator has announced.
@@ -64,7 +64,7 @@ impl Readiness {
     }
 
     /// Returns whether the announcement is new.
-    pub fn announce(&mut self, io: &mut Io, view: View) -> bool {
+    pub fn announce(&mut self, io: &mut Context, view: View) -> bool {
         let is_new = !self.has_sent(view);
         if is_new {
             self.record_own(io.index, view);
@@ -73,7 +73,7 @@ impl Readiness {
         is_new
     }
 
-    pub fn resend(&self, io: &mut Io) {
+    pub fn resend(&self, io: &mut Context) {
         io.broadcast_after_sync(Message::Ready(self.own));
     }
 }

@@ -9,9 +9,9 @@ use morrow_types::{
 
 use super::ancestors::collect_chain;
 use super::state::Consensus;
-use crate::io::Io;
-use crate::policy::Policy;
-use crate::policy::delays::{FETCH_DELAY, RESEND_PERIOD};
+use crate::io::Context;
+use crate::pacemaker::Policy;
+use crate::pacemaker::delays::{FETCH_DELAY, RESEND_PERIOD};
 
 /// The most views that one `GetCertificates` covers.
 const MAX_REQUESTED_VIEWS: u64 = 32;
@@ -26,7 +26,7 @@ pub(crate) struct FinalizedBlock {
 
 impl Consensus {
     /// Repeats what peers need in order to end a view that is overdue. Returns whether it is.
-    pub fn resend_if_stalled(&mut self, io: &mut Io, policy: &Policy) -> bool {
+    pub fn resend_if_stalled(&mut self, io: &mut Context, policy: &Policy) -> bool {
         let view = self.current.view;
         let has_voted = self.voter.iter_votes(view).next().is_some();
         let since = self
@@ -50,7 +50,7 @@ impl Consensus {
     }
 
     /// Sends a peer the certificates that its heartbeat shows it may lack.
-    pub fn answer_heartbeat(&self, io: &mut Io, peer: ValidatorIndex, progress: &Progress) {
+    pub fn answer_heartbeat(&self, io: &mut Context, peer: ValidatorIndex, progress: &Progress) {
         let (view, finalized_view) = (self.current.view, self.store.get_finalized_view());
         let finalization = self
             .store
@@ -71,7 +71,7 @@ impl Consensus {
 
     pub fn answer_certificate_request(
         &self,
-        io: &mut Io,
+        io: &mut Context,
         peer: ValidatorIndex,
         first: View,
         last: View,
@@ -95,14 +95,20 @@ impl Consensus {
     }
 
     /// After a recovery, a certificate needs f + 1 witnesses, so every peer is asked for it.
-    pub fn broadcast_certificate_requests(&self, io: &mut Io) {
+    pub fn broadcast_certificate_requests(&self, io: &mut Context) {
         for &(first, last) in self.certificate_fetcher.iter_keys() {
             io.broadcast(Message::GetCertificates { first, last });
         }
     }
 
     /// Makes this validator a witness of the requested certificates that it has signed and lacks.
-    pub fn send_requested_votes(&self, io: &mut Io, peer: ValidatorIndex, first: View, last: View) {
+    pub fn send_requested_votes(
+        &self,
+        io: &mut Context,
+        peer: ValidatorIndex,
+        first: View,
+        last: View,
+    ) {
         if io.has_unsynced_broadcasts() {
             return;
         }
@@ -119,7 +125,7 @@ impl Consensus {
     /// being verified already, so the first attempt waits a little.
     pub(super) fn fetch_certificates(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         last: View,
         holder: Option<ValidatorIndex>,
     ) {
@@ -134,7 +140,7 @@ impl Consensus {
 
     /// A hostile leader can leave out f honest validators, so most peers may be unable or unwilling
     /// to answer. The request goes to the proposal's voters once those include an honest one.
-    pub(super) fn fetch_proposal(&mut self, io: &Io, view: View, digest: Digest) {
+    pub(super) fn fetch_proposal(&mut self, io: &Context, view: View, digest: Digest) {
         if self.store.get_proposal(view, &digest).is_none() {
             let voters = (self.peer_votes.get_votes(view))
                 .and_then(|votes| votes.notarize_voters.get(&digest).copied())
@@ -147,7 +153,7 @@ impl Consensus {
     /// Returns whether `proposal` was requested.
     pub fn receive_fetched_proposal(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         from: ValidatorIndex,
         proposal: Arc<Proposal>,
     ) -> bool {
@@ -176,7 +182,7 @@ impl Consensus {
     /// Returns whether `proposals` were requested.
     pub fn receive_ancestors(
         &mut self,
-        io: &Io,
+        io: &Context,
         from: ValidatorIndex,
         proposals: &[Arc<Proposal>],
     ) -> bool {
@@ -188,7 +194,7 @@ impl Consensus {
         is_stored
     }
 
-    pub fn poll_fetchers(&mut self, io: &mut Io) {
+    pub fn poll_fetchers(&mut self, io: &mut Context) {
         self.proposal_fetcher
             .poll(io, |(view, digest)| Message::GetProposal { view, digest });
         self.ancestor_fetcher.poll_request(io);
@@ -209,7 +215,7 @@ impl Consensus {
     /// proposals from the child up to the finalization are logged, and a missing one is fetched.
     pub fn find_finalized_child(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         parent_view: View,
         parent: &Digest,
     ) -> Option<FinalizedBlock> {
@@ -251,7 +257,7 @@ impl Consensus {
     }
 
     /// Forgets views below `floor`, whose blocks are durable and synced.
-    pub fn prune(&mut self, io: &mut Io, floor: View) {
+    pub fn prune(&mut self, io: &mut Context, floor: View) {
         // The highest finalization stays, so that a restart never reopens a pruned view.
         let floor = floor.min(self.store.get_finalized_view());
         self.store.prune(floor);

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use morrow_types::View;
 
-use crate::io::{Io, Timer};
-use crate::policy::Ticks;
-use crate::policy::delays::TICK_TOLERANCE;
+use crate::io::{Context, Timer};
+use crate::pacemaker::Ticks;
+use crate::pacemaker::delays::TICK_TOLERANCE;
 
 /// During a long stall, only the first due tick and the latest ones matter.
 const MAX_DUE_TICKS: usize = 16;
@@ -43,7 +43,7 @@ impl ProposalSchedule {
     }
 
     /// Returns the next of `short_ticks` once it has passed, unless a block has served it.
-    pub fn poll_tick(&mut self, io: &mut Io, short_ticks: &Ticks) -> Option<Duration> {
+    pub fn poll_tick(&mut self, io: &mut Context, short_ticks: &Ticks) -> Option<Duration> {
         if !io.poll_timer(Timer::BlockTick, self.next_tick) {
             return None;
         }
@@ -63,7 +63,7 @@ impl ProposalSchedule {
     }
 
     /// Call when `view` is notarized. Its block has this `cutoff`, and must be final by `deadline`.
-    pub fn serve_ticks(&mut self, io: &Io, view: View, cutoff: Duration, deadline: Duration) {
+    pub fn serve_ticks(&mut self, io: &Context, view: View, cutoff: Duration, deadline: Duration) {
         // The leader's clock may be a little ahead.
         let tolerance = io
             .get_delay(TICK_TOLERANCE)
@@ -74,7 +74,7 @@ impl ProposalSchedule {
     }
 
     /// Makes a block due at once if the latest notarized one has missed its deadline.
-    pub fn check_finalization(&mut self, io: &mut Io, finalized_view: View) {
+    pub fn check_finalization(&mut self, io: &mut Context, finalized_view: View) {
         self.unfinalized
             .take_if(|(view, _)| *view <= finalized_view);
         if (self

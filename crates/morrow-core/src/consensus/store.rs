@@ -8,7 +8,7 @@ use std::time::Duration;
 use morrow_crypto::{Digest, ThresholdSignature};
 use morrow_types::{Certificate, LogRecord, Proposal, Subject, View};
 
-use crate::io::Io;
+use crate::io::Context;
 
 struct StoredProposal {
     proposal: Arc<Proposal>,
@@ -30,7 +30,7 @@ pub(crate) struct ViewStore {
 }
 
 impl ViewStore {
-    pub(super) fn restore(io: &Io, log: &[LogRecord]) -> Self {
+    pub(super) fn restore(io: &Context, log: &[LogRecord]) -> Self {
         let mut store = Self {
             certificates: BTreeMap::new(),
             proposals: BTreeMap::new(),
@@ -201,7 +201,7 @@ impl ViewStore {
     }
 
     /// Writes a held proposal to the vote log, once.
-    pub(super) fn log_proposal(&mut self, io: &mut Io, view: View, digest: &Digest) {
+    pub(super) fn log_proposal(&mut self, io: &mut Context, view: View, digest: &Digest) {
         if let Some(stored) = self
             .proposals
             .get_mut(&(view, *digest))

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use morrow_types::ValidatorIndex;
 
-use crate::io::{DeltaPercent, Io, TokenBucket};
-use crate::policy::delays::RESEND_PERIOD;
+use crate::io::{Context, DeltaPercent, TokenBucket};
+use crate::pacemaker::delays::RESEND_PERIOD;
 
 /// After a reset, the limit grows by one unscaled timeout in this time, which is that of three ranks.
 const GROWTH_PERIOD: DeltaPercent = DeltaPercent(1500);
@@ -24,7 +24,7 @@ pub(crate) struct TimeoutLimit {
 }
 
 impl TimeoutLimit {
-    pub fn new(io: &Io) -> Self {
+    pub fn new(io: &Context) -> Self {
         Self {
             reset_at: io.now,
             budgets: vec![TokenBucket::default(); io.network.validator_count],
@@ -32,7 +32,7 @@ impl TimeoutLimit {
     }
 
     /// Call on the first message of `peer`, and on the first after it was inactive.
-    pub fn record_return(&mut self, io: &Io, peer: ValidatorIndex) {
+    pub fn record_return(&mut self, io: &Context, peer: ValidatorIndex) {
         let budget = &mut self.budgets[peer.as_usize()];
         let interval = io.get_delay(RESET_INTERVAL).max(MIN_RESET_INTERVAL);
         // Peers that return together share one reset.
@@ -45,7 +45,7 @@ impl TimeoutLimit {
     }
 
     /// Returns the most that `timeout` may be scaled to, if it runs from `started_at`.
-    pub fn get_limit(&self, io: &Io, timeout: DeltaPercent, started_at: Duration) -> Duration {
+    pub fn get_limit(&self, io: &Context, timeout: DeltaPercent, started_at: Duration) -> Duration {
         let elapsed = started_at.saturating_sub(self.reset_at);
         let factor = elapsed.as_nanos() / io.get_delay(GROWTH_PERIOD).as_nanos();
         (io.get_delay(timeout)).saturating_mul(u32::try_from(factor).unwrap_or(u32::MAX).max(1))

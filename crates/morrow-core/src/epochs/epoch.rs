@@ -15,7 +15,7 @@ use super::keys::KeySlot;
 use super::packages::Packages;
 use crate::consensus::NextEpoch;
 use crate::io::Sender;
-use crate::policy::delays::DEPARTURE_PERIOD;
+use crate::pacemaker::delays::DEPARTURE_PERIOD;
 
 /// What verified state says about a peer's identity.
 #[derive(Clone, Copy, PartialEq, Eq)]

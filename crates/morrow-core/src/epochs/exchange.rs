@@ -11,7 +11,7 @@ use morrow_types::{
 use super::manager::EpochManager;
 use crate::io::{Output, Priority, Sender};
 use crate::outcome::ChangeOutcome;
-use crate::policy::delays::{EPOCH_STEP_PERIOD, FETCH_TIMEOUT, get_heartbeat_period};
+use crate::pacemaker::delays::{EPOCH_STEP_PERIOD, FETCH_TIMEOUT, get_heartbeat_period};
 
 /// The limit on one peer's messages that wait for this validator to enter their epoch.
 const MAX_EARLY_BYTES: usize = 256 << 10;
@@ -37,7 +37,7 @@ impl EpochManager {
         }
     }
 
-    /// Sends `status` to members and guests if it has changed, and repeats it during a change.
+    /// Sends `status` to members and non-member peers if it has changed, and repeats it during a change.
     pub(super) fn announce_status(&mut self, status: EpochStatus) {
         let (epoch, now) = (&mut self.epoch, self.now.monotonic);
         let is_changing =
@@ -55,10 +55,10 @@ impl EpochManager {
         let status = Arc::new(status);
         (epoch.exchange.announced, epoch.exchange.announced_at) = (Some(Arc::clone(&status)), now);
         let message = Message::EpochStatus(status);
-        let guests = self.peers.iter().flat_map(|peers| &peers.guests);
-        for guest in BTreeSet::from_iter(guests.map(|(id, _)| *id)) {
-            if guest != self.setup.member {
-                self.send_message(guest, message.clone());
+        let non_member_peers = self.peers.iter().flat_map(|peers| &peers.non_member_peers);
+        for non_member in BTreeSet::from_iter(non_member_peers.map(|(id, _)| *id)) {
+            if non_member != self.setup.member {
+                self.send_message(non_member, message.clone());
             }
         }
         let envelope = self.create_envelope(message);
@@ -120,13 +120,13 @@ impl EpochManager {
         (exchange.sources)
             .retain(|source, is_ahead| *is_ahead || packages.find_missing(source).is_some());
         for (source, is_ahead) in exchange.take_round(now, get_heartbeat_period(&network)) {
-            let request = match is_ahead {
-                true => Some(Message::GetHandover),
-                false => self
-                    .epoch
+            let request = if is_ahead {
+                Some(Message::GetHandover)
+            } else {
+                self.epoch
                     .packages
                     .find_missing(&source)
-                    .map(Message::GetPackage),
+                    .map(Message::GetPackage)
             };
             if let Some(request) = request {
                 self.epoch.exchange.asked.insert(source);
@@ -203,14 +203,15 @@ impl EpochManager {
     }
 
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
-        let is_accepted = match self.epoch.exchange.asked.remove(&from) {
-            true => self.role.get_log().accepts_handover(
+        let is_accepted = if self.epoch.exchange.asked.remove(&from) {
+            self.role.get_log().accepts_handover(
                 self.role.get_io(),
                 &handover,
                 self.epoch.exchange.ahead_members,
                 self.count_required_peers(&handover),
-            ),
-            false => self.add_departure_notice(from, &handover),
+            )
+        } else {
+            self.add_departure_notice(from, &handover)
         };
         if is_accepted
             && self.transition.is_none()

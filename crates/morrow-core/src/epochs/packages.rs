@@ -15,7 +15,7 @@ use morrow_types::{
 use super::keys::KeySlot;
 use crate::consensus::NextEpoch;
 use crate::io::{Now, Sender};
-use crate::policy::delays::{HANDOVER_GRACE_PERIOD, get_inactivity_timeout};
+use crate::pacemaker::delays::{HANDOVER_GRACE_PERIOD, get_inactivity_timeout};
 use crate::status::{PackageStatus, Preparation};
 
 /// The limits on the changes in one message, and on the packages of each. Storing them needs no
@@ -171,9 +171,10 @@ impl Packages {
             };
             let is_prepared = pending.status.preparation == Some(Preparation::Prepared);
             let absent = select_members(&pending.configuration.change, |member| {
-                match member.id == own_id {
-                    true => !is_prepared,
-                    false => find_claim(member).is_none_or(|claim| !claim.is_prepared),
+                if member.id == own_id {
+                    !is_prepared
+                } else {
+                    find_claim(member).is_none_or(|claim| !claim.is_prepared)
                 }
             });
             pending.apply_skip_lists(&absent);
@@ -181,9 +182,12 @@ impl Packages {
             let is_reported = clocks.unix_ms >= pending.status.activation_ms
                 && pending.keys.keys.is_some()
                 && pending.status.unprepared.is_empty();
-            pending.status.reported = select_members(current, |member| match member.id == own_id {
-                true => is_reported,
-                false => find_claim(member).is_some_and(|claim| claim.is_reported),
+            pending.status.reported = select_members(current, |member| {
+                if member.id == own_id {
+                    is_reported
+                } else {
+                    find_claim(member).is_some_and(|claim| claim.is_reported)
+                }
             });
             // One of f + 1 reports is honest. Acceptance is never announced, so it ends with them.
             let report_count = pending.status.reported.len();

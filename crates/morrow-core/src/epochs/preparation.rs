@@ -10,12 +10,12 @@ use super::epoch::Epoch;
 use super::manager::EpochManager;
 use super::packages::PendingChange;
 use super::role::Role;
-use crate::consensus::VoteFloors;
 use crate::io::{Input, Priority};
 use crate::keyring::EpochKeys;
 use crate::outcome::ChangeOutcome;
-use crate::policy::delays::{DEPARTURE_PERIOD, get_heartbeat_period};
+use crate::pacemaker::delays::{DEPARTURE_PERIOD, get_heartbeat_period};
 use crate::status::{Participation, Preparation};
+use crate::voting::VoteFloors;
 
 impl EpochManager {
     /// Returns the epoch that a transition leads to, or else the current one.

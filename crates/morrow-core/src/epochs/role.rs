@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use morrow_types::Transfer;
 
-use super::follower::Follower;
-use crate::consensus::VoteFloors;
-use crate::io::{Input, Io, Now, Output, Ticket};
+use super::follower::PassiveMember;
+use crate::io::{Context, Input, Now, Output, Ticket};
 use crate::log::Log;
 use crate::validator::{EpochMachine, MemberState};
+use crate::voting::VoteFloors;
 
 pub(super) enum Role {
     Voter(Box<dyn EpochMachine>),
-    Follower(Box<Follower>),
+    PassiveMember(Box<PassiveMember>),
 }
 
 impl Role {
@@ -20,7 +20,7 @@ impl Role {
     pub fn handle_input(&mut self, now: Now, input: Input) {
         match self {
             Self::Voter(machine) => machine.handle(now, input),
-            Self::Follower(follower) => follower.handle_input(now, input),
+            Self::PassiveMember(follower) => follower.handle_input(now, input),
         }
     }
 
@@ -28,7 +28,7 @@ impl Role {
     pub fn poll_output(&mut self) -> Option<Output> {
         match self {
             Self::Voter(machine) => machine.poll_output(),
-            Self::Follower(follower) => follower.io.pop_output(),
+            Self::PassiveMember(follower) => follower.io.pop_output(),
         }
     }
 
@@ -36,50 +36,50 @@ impl Role {
     pub fn get_deadline(&self) -> Duration {
         match self {
             Self::Voter(machine) => machine.get_deadline(),
-            Self::Follower(follower) => follower.io.get_next_timer().0,
+            Self::PassiveMember(follower) => follower.io.get_next_timer().0,
         }
     }
 
-    pub fn get_io(&self) -> &Io {
+    pub fn get_io(&self) -> &Context {
         match self {
             Self::Voter(machine) => machine.get_validator().get_io(),
-            Self::Follower(follower) => &follower.io,
+            Self::PassiveMember(follower) => &follower.io,
         }
     }
 
     /// Every record is written through this, so that one count covers each log.
-    pub fn get_io_mut(&mut self) -> &mut Io {
+    pub fn get_io_mut(&mut self) -> &mut Context {
         match self {
             Self::Voter(machine) => machine.get_validator_mut().get_io_mut(),
-            Self::Follower(follower) => &mut follower.io,
+            Self::PassiveMember(follower) => &mut follower.io,
         }
     }
 
     pub fn get_log(&self) -> &Log {
         match self {
             Self::Voter(machine) => machine.get_validator().get_log(),
-            Self::Follower(follower) => &follower.log,
+            Self::PassiveMember(follower) => &follower.log,
         }
     }
 
     pub fn get_log_mut(&mut self) -> &mut Log {
         match self {
             Self::Voter(machine) => machine.get_validator_mut().get_log_mut(),
-            Self::Follower(follower) => &mut follower.log,
+            Self::PassiveMember(follower) => &mut follower.log,
         }
     }
 
     pub fn get_floors(&self) -> VoteFloors {
         match self {
             Self::Voter(machine) => machine.get_validator().get_floors(),
-            Self::Follower(follower) => follower.floors,
+            Self::PassiveMember(follower) => follower.floors,
         }
     }
 
     pub fn has_history(&self, now: Now) -> bool {
         match self {
             Self::Voter(machine) => machine.get_validator().has_history(now),
-            Self::Follower(follower) => follower.has_history(now),
+            Self::PassiveMember(follower) => follower.has_history(now),
         }
     }
 
@@ -87,7 +87,7 @@ impl Role {
     pub fn into_state(self) -> (MemberState, Vec<(Ticket, Transfer)>) {
         match self {
             Self::Voter(machine) => machine.into_validator().into_state(),
-            Self::Follower(follower) => (follower.into_state(), Vec::new()),
+            Self::PassiveMember(follower) => (follower.into_state(), Vec::new()),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use morrow_types::{CertifiedHeader, EpochRecord, Handover, LogRecord, Restored, Transfer, View};
 
 use super::epoch::Epoch;
-use super::follower::Follower;
+use super::follower::PassiveMember;
 use super::manager::{EpochManager, Transition};
 use super::records::take_epoch_records;
 use super::role::Role;
@@ -32,9 +32,10 @@ impl EpochManager {
 
     /// Begins the verified `handover`, or only stores it if its epoch has ended.
     pub(super) fn add_handover(&mut self, handover: Arc<Handover>) {
-        match handover.get_epoch() < self.epoch.network.get_epoch() {
-            true => self.store_handover(&handover),
-            false => self.begin_handover(handover),
+        if handover.get_epoch() < self.epoch.network.get_epoch() {
+            self.store_handover(&handover)
+        } else {
+            self.begin_handover(handover)
         }
     }
 
@@ -68,7 +69,7 @@ impl EpochManager {
 
     #[inline]
     pub(super) fn advance_transition(&mut self) {
-        if matches!(self.role, Role::Follower(_))
+        if matches!(self.role, Role::PassiveMember(_))
             && self.get_participation() == Participation::Member
         {
             self.transition.get_or_insert_default();
@@ -118,9 +119,9 @@ impl EpochManager {
             .setup
             .create_config(&self.epoch)
             .create_io(state.log_counts, self.now);
-        let mut follower = Box::new(Follower::new(io, state.log, state.floors));
+        let mut follower = Box::new(PassiveMember::new(io, state.log, state.floors));
         self.enter_epoch(&mut follower);
-        self.role = Role::Follower(follower);
+        self.role = Role::PassiveMember(follower);
         self.collect_outputs();
         if self.get_participation() == Participation::Member {
             self.start_validator(is_successor);
@@ -129,8 +130,8 @@ impl EpochManager {
     }
 
     /// Applies the rules of the boundary to the log and the vote floor of `follower`.
-    fn enter_epoch(&self, follower: &mut Follower) {
-        let Follower {
+    fn enter_epoch(&self, follower: &mut PassiveMember) {
+        let PassiveMember {
             io, log, floors, ..
         } = follower;
         log.enter_epoch(io);
@@ -182,6 +183,6 @@ impl EpochManager {
         let empty = self
             .setup
             .restore_follower(&self.epoch, &mut Restored::default(), self.now);
-        std::mem::replace(&mut self.role, Role::Follower(empty))
+        std::mem::replace(&mut self.role, Role::PassiveMember(empty))
     }
 }

@@ -7,8 +7,8 @@ use morrow_types::{Message, Network, ValidatorIndex, ValidatorSet};
 
 use super::sources::{Sources, list_reachable_peers};
 use crate::flow::MAX_QUEUED_ANSWERS;
-use crate::io::{Io, Timer};
-use crate::policy::delays::{FETCH_DELAY, MAX_FETCH_TIMEOUT, ROUND_TRIP};
+use crate::io::{Context, Timer};
+use crate::pacemaker::delays::{FETCH_DELAY, MAX_FETCH_TIMEOUT, ROUND_TRIP};
 
 struct Request {
     /// The peers that claim to hold the data. With `None`, any peer may be asked.
@@ -64,7 +64,7 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// Returns whether most recent answers took longer than a round trip, as they do on a full link.
-    pub fn is_link_full(&self, io: &Io) -> bool {
+    pub fn is_link_full(&self, io: &Context) -> bool {
         self.sources.is_slower_than(io.get_delay(ROUND_TRIP))
     }
 
@@ -81,7 +81,7 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// Ends the request for `key`, which `source` has supplied.
-    pub fn complete(&mut self, io: &Io, key: &K, source: ValidatorIndex) {
+    pub fn complete(&mut self, io: &Context, key: &K, source: ValidatorIndex) {
         if let Some(request) = self.requests.remove(key)
             && let Some(asked_at) = request.asked.get(&source)
         {
@@ -94,12 +94,12 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// Returns whether an attempt may be due, and otherwise sets the timer.
-    pub fn is_due(&self, io: &mut Io) -> bool {
+    pub fn is_due(&self, io: &mut Context) -> bool {
         !self.requests.is_empty() && io.poll_timer(Timer::Fetch, self.due_at)
     }
 
     /// Sends the attempts that are due.
-    pub fn poll(&mut self, io: &mut Io, to_message: impl Fn(K) -> Message) {
+    pub fn poll(&mut self, io: &mut Context, to_message: impl Fn(K) -> Message) {
         self.poll_selected(io, |key, _| Some(to_message(key)));
     }
 
@@ -107,7 +107,7 @@ impl<K: Copy + Ord> Fetcher<K> {
     /// postpones the attempt by returning `None`.
     pub fn poll_selected(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         to_message: impl Fn(K, Duration) -> Option<Message>,
     ) {
         if !self.is_due(io) {
@@ -145,7 +145,7 @@ impl Request {
     /// Starts an attempt with up to `count` peers. Each attempt waits longer than the previous one.
     fn choose_peers(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         sources: &mut Sources,
         open_counts: &mut [u32],
         count: usize,
@@ -195,7 +195,7 @@ mod tests {
             monotonic: Duration::ZERO,
             unix_ms: 0,
         };
-        let mut io = Io::new(network, ValidatorIndex(0), [0; 32], timeout, now);
+        let mut io = Context::new(network, ValidatorIndex(0), [0; 32], timeout, now);
         let (mut fetcher, urgent_key) = (Fetcher::new(&network, 1), 3 * MAX_QUEUED_ANSWERS);
         (0..urgent_key).for_each(|key| fetcher.request(key, None, io.now));
         fetcher.poll(&mut io, |_| Message::GetReports);

@@ -14,7 +14,7 @@ use morrow_types::{DurableBlock, MAX_TRANSFER_BYTES, ValidatorIndex, View};
 
 use super::cost::Charge;
 use super::pending_batches::{PendingBatches, get_congestion_delay};
-use crate::io::Io;
+use crate::io::Context;
 
 /// The limit on the initial windows of all lanes together. The clients of an overload fill each of them
 /// before its owner has a late batch.
@@ -56,7 +56,7 @@ fn scale_cost(cost: usize, numerator: Duration, denominator: Duration) -> usize 
 }
 
 impl CongestionWindow {
-    pub fn new(io: &Io, base_window_bytes: usize, data_budget: usize) -> Self {
+    pub fn new(io: &Context, base_window_bytes: usize, data_budget: usize) -> Self {
         let lane_count = io.network.validator_count;
         // A batch takes at most a third of the window, and must hold the largest transfer.
         let min_cost = 3 * Charge::for_batch(&io.network, MAX_TRANSFER_BYTES, 1).cost;
@@ -95,13 +95,13 @@ impl CongestionWindow {
 
     /// Call when data waits for a link or a processor. Without such a sign, a delay may come from
     /// slow syncs or from an outage, which less data does not shorten.
-    pub fn record_queueing(&mut self, io: &Io) {
+    pub fn record_queueing(&mut self, io: &Context) {
         self.queueing_until = io.now + get_congestion_delay(io) * QUEUEING_MEMORY;
     }
 
     /// A probe waits behind the data on the bulk connection, and for no disk. Up to f peers may be
     /// late on purpose.
-    pub fn record_probe(&mut self, io: &Io, peer: ValidatorIndex, round_trip: Duration) {
+    pub fn record_probe(&mut self, io: &Context, peer: ValidatorIndex, round_trip: Duration) {
         if round_trip > get_congestion_delay(io) / 3 {
             self.late_probes.insert(peer, io.now);
             let max_age = get_congestion_delay(io) * QUEUEING_MEMORY;
@@ -113,14 +113,14 @@ impl CongestionWindow {
     }
 
     /// Returns whether a block has waited long enough to look for queues.
-    pub fn needs_probe(&self, io: &Io) -> bool {
+    pub fn needs_probe(&self, io: &Context) -> bool {
         (self.finalizations.front())
             .is_some_and(|(_, time)| io.now > *time + get_congestion_delay(io) / 2)
     }
 
     /// Call while the finalized block of `block_view` is the next to sequence. Later blocks wait
     /// behind it if `current_view` is far above it.
-    pub fn record_cut(&mut self, io: &Io, block_view: View, current_view: View) {
+    pub fn record_cut(&mut self, io: &Context, block_view: View, current_view: View) {
         for view in [block_view, current_view.minus(FINALITY_LAG_VIEWS)] {
             if view > (self.finalizations.back()).map_or(self.durable_view, |(view, _)| *view) {
                 self.finalizations.push_back((view, io.now));
@@ -135,7 +135,7 @@ impl CongestionWindow {
         }
     }
 
-    pub fn record_durability(&mut self, io: &Io, block: &DurableBlock) {
+    pub fn record_durability(&mut self, io: &Context, block: &DurableBlock) {
         let view = block.certified.header.view;
         self.durable_view = view;
         self.finalizations.retain(|(other, _)| *other > view);
@@ -146,12 +146,12 @@ impl CongestionWindow {
 
     /// One report suffices, because a quorum needs every honest validator if f others are silent. A
     /// false one has an effect only while a block is late, which takes over f validators.
-    pub fn record_late_sequencing(&mut self, io: &Io) {
+    pub fn record_late_sequencing(&mut self, io: &Context) {
         self.late_sequencing_until = io.now + get_congestion_delay(io) * LATE_SEQUENCING_MEMORY;
     }
 
     /// Starts or extends the pending limit if a block is late because of a queue.
-    pub fn update_pending_limit(&mut self, io: &Io) {
+    pub fn update_pending_limit(&mut self, io: &Context) {
         if io.now < self.late_sequencing_until.max(self.queueing_until) && self.is_entry_late(io, 0)
         {
             self.pending_limit_until = io.now + get_congestion_delay(io) * PENDING_LIMIT_MEMORY;
@@ -159,36 +159,36 @@ impl CongestionWindow {
     }
 
     /// Returns the limit on the bytes of the own batches that are not durable, while there is one.
-    pub fn get_pending_limit(&self, io: &Io) -> Option<usize> {
+    pub fn get_pending_limit(&self, io: &Context) -> Option<usize> {
         (io.now < self.pending_limit_until)
             .then(|| self.min_cost + self.pending_batches.estimate_durable_bytes(io))
     }
 
     /// Returns whether the pending limit allows further batches of `byte_count`.
-    pub fn fits_pending_limit(&self, io: &Io, byte_count: usize) -> bool {
+    pub fn fits_pending_limit(&self, io: &Context, byte_count: usize) -> bool {
         (self.get_pending_limit(io))
             .is_none_or(|limit| self.pending_batches.count_bytes() + byte_count <= limit)
     }
 
     /// Returns whether the window is narrowed, or has a pending limit.
-    pub fn is_congested(&self, io: &Io) -> bool {
+    pub fn is_congested(&self, io: &Context) -> bool {
         self.is_narrowed() || io.now < self.pending_limit_until
     }
 
-    fn is_entry_late(&self, io: &Io, index: usize) -> bool {
+    fn is_entry_late(&self, io: &Context, index: usize) -> bool {
         (self.finalizations.get(index))
             .is_some_and(|(_, time)| io.now > *time + get_congestion_delay(io))
     }
 
     /// Returns whether a finalized block has waited too long to become durable. Each batch needs only
     /// its fastest receivers to be proposable, but a block needs a quorum that holds all of them.
-    pub fn is_log_late(&self, io: &Io) -> bool {
+    pub fn is_log_late(&self, io: &Context) -> bool {
         io.now < self.queueing_until && self.is_entry_late(io, 0)
     }
 
     /// Widens the window for a batch of `cost` that became proposable after `delay`, by what the
     /// rest of the allowed delay would have carried.
-    pub fn record_delivery(&mut self, io: &Io, cost: usize, delay: Duration) {
+    pub fn record_delivery(&mut self, io: &Context, cost: usize, delay: Duration) {
         let increase = scale_cost(cost, get_congestion_delay(io).saturating_sub(delay), delay);
         if io.now >= self.queueing_until {
             self.cost = self.cost.max(self.initial_cost);
@@ -201,7 +201,7 @@ impl CongestionWindow {
 
     /// Narrows the window if the oldest of the batches of `pending_cost` has waited too long, to the
     /// part of them that would have taken half of the allowed delay.
-    pub fn record_wait(&mut self, io: &Io, pending_cost: usize, delay: Duration) {
+    pub fn record_wait(&mut self, io: &Context, pending_cost: usize, delay: Duration) {
         if io.now < self.queueing_until && delay > get_congestion_delay(io) {
             let cost = scale_cost(pending_cost, get_congestion_delay(io) / 2, delay);
             self.cost = self.cost.min(cost.max(self.min_cost));

@@ -13,8 +13,8 @@ use super::allocation::allocate_rates;
 use super::congestion::CongestionWindow;
 use super::cost::Charge;
 use super::limits::LaneLimits;
-use crate::io::{Io, TokenBucket, get_drain_time};
-use crate::policy::flow::{MAX_FORCED_DEBT, OWNER_BURST, RECEIVER_BURST, WINDOW_PERIOD};
+use crate::io::{Context, TokenBucket, get_drain_time};
+use crate::pacemaker::flow::{MAX_FORCED_DEBT, OWNER_BURST, RECEIVER_BURST, WINDOW_PERIOD};
 
 /// The memory for live batches of a validator that is too far behind to use them soon.
 const LAGGING_POOL_BYTES: usize = 32 << 20;
@@ -59,12 +59,12 @@ pub(crate) struct LaneBudgets {
 }
 
 /// Returns the cost of one window period at `cost_per_second`.
-fn get_period_cost(io: &Io, cost_per_second: usize) -> usize {
+fn get_period_cost(io: &Context, cost_per_second: usize) -> usize {
     cost_per_second * io.get_delay(WINDOW_PERIOD).as_millis() as usize / 1000
 }
 
 impl LaneBudgets {
-    pub fn new(io: &Io, limits: LaneLimits, change: &Change) -> Self {
+    pub fn new(io: &Context, limits: LaneLimits, change: &Change) -> Self {
         let total_rate = change.get_data_budget() as usize;
         let policies = change.members.iter().map(|member| member.lane);
         let total_weight: usize = policies.clone().map(|lane| usize::from(lane.weight)).sum();
@@ -121,7 +121,7 @@ impl LaneBudgets {
     }
 
     /// Updates the rates with the block of `view`, which has ordered `costs`, by lane.
-    pub fn record_block(&mut self, io: &Io, view: View, costs: &[usize]) {
+    pub fn record_block(&mut self, io: &Context, view: View, costs: &[usize]) {
         let elapsed = io.now - std::mem::replace(&mut self.allocated_at, io.now);
         // One block has at most half of the weight, so a stall or an empty cut erases no history.
         let period = 2 * (io.get_block_interval().max(Duration::from_secs(1))).max(elapsed);
@@ -157,7 +157,7 @@ impl LaneBudgets {
     /// Returns how long `lane` takes to pay `charge` at `rate`.
     fn get_payment_time(
         &self,
-        io: &Io,
+        io: &Context,
         lane: ValidatorIndex,
         charge: Charge,
         rate: usize,
@@ -165,9 +165,10 @@ impl LaneBudgets {
         let max_byte_rate = self.lanes[lane.as_usize()].max_byte_rate;
         let capped_time = max_byte_rate.map(|rate| get_drain_time(charge.byte_count, rate));
         let time = get_drain_time(charge.cost, rate.max(1)).max(capped_time.unwrap_or_default());
-        match lane == io.index {
-            true => time,
-            false => time * 100 / self.limits.receiver_rate_percent as u32,
+        if lane == io.index {
+            time
+        } else {
+            time * 100 / self.limits.receiver_rate_percent as u32
         }
     }
 
@@ -175,7 +176,7 @@ impl LaneBudgets {
     /// yet, it returns the time at which one will.
     pub fn try_charge(
         &mut self,
-        io: &Io,
+        io: &Context,
         lane: ValidatorIndex,
         charge: Charge,
     ) -> Result<(), Duration> {
@@ -206,7 +207,7 @@ impl LaneBudgets {
 
     /// Charges data that cannot wait, such as a batch that other validators have made available.
     /// The debt is limited, because a validator that has just started knows no lane's loan.
-    pub fn force_charge(&mut self, io: &Io, lane: ValidatorIndex, charge: Charge) {
+    pub fn force_charge(&mut self, io: &Context, lane: ValidatorIndex, charge: Charge) {
         if charge.cost == 0 || self.try_charge(io, lane, charge).is_ok() {
             return;
         }
@@ -217,19 +218,19 @@ impl LaneBudgets {
         }
     }
 
-    fn get_ordered_cost(&self, io: &Io, lane: ValidatorIndex) -> usize {
+    fn get_ordered_cost(&self, io: &Context, lane: ValidatorIndex) -> usize {
         get_period_cost(io, self.get_usage(lane))
     }
 
     /// Returns whether the owner of `lane` may soon wait for reports, or its traffic is rising quickly.
-    pub fn is_window_filling(&self, io: &Io, lane: ValidatorIndex) -> bool {
+    pub fn is_window_filling(&self, io: &Context, lane: ValidatorIndex) -> bool {
         self.get_window_cost(lane) * 3
             > (self.limits.base_window_bytes + self.get_ordered_cost(io, lane)) * 2
     }
 
     /// Returns the cost that `lane` delivers in one window period. The latest deliveries count
     /// before a block orders them, so the window doubles with each round trip.
-    pub fn get_delivered_cost(&self, io: &Io, lane: ValidatorIndex) -> usize {
+    pub fn get_delivered_cost(&self, io: &Context, lane: ValidatorIndex) -> usize {
         let (budget, period) = (&self.lanes[lane.as_usize()], io.get_delay(WINDOW_PERIOD));
         let recent = (budget.deliveries.iter()).filter(|(time, _)| io.now < *time + period);
         self.get_ordered_cost(io, lane)
@@ -238,29 +239,30 @@ impl LaneBudgets {
 
     /// Returns the cost that the own lane may have in batches that are not proposable. It ties
     /// the owner to the speed of the real links and machines, if they are slower than the budget.
-    pub fn get_own_window(&self, io: &Io) -> usize {
-        let cost = match self.congestion_window.is_log_late(io) {
-            true => self.congestion_window.get_cost(),
-            false => self.congestion_window.get_cost() + self.get_delivered_cost(io, io.index),
+    pub fn get_own_window(&self, io: &Context) -> usize {
+        let cost = if self.congestion_window.is_log_late(io) {
+            self.congestion_window.get_cost()
+        } else {
+            self.congestion_window.get_cost() + self.get_delivered_cost(io, io.index)
         };
         (self.congestion_window.get_pending_limit(io)).map_or(cost, |limit| limit.min(cost))
     }
 
     /// Returns whether the own lane may add a batch of `cost`. While the log is late, its batches stay
     /// in the window until they are durable.
-    pub fn fits_own_window(&self, io: &Io, cost: usize) -> bool {
-        let used_cost = match self.congestion_window.is_log_late(io) {
-            true => self
-                .get_window_cost(io.index)
-                .max(self.get_held_bytes(io.index)),
-            false => self.get_window_cost(io.index),
+    pub fn fits_own_window(&self, io: &Context, cost: usize) -> bool {
+        let used_cost = if self.congestion_window.is_log_late(io) {
+            self.get_window_cost(io.index)
+                .max(self.get_held_bytes(io.index))
+        } else {
+            self.get_window_cost(io.index)
         };
         used_cost == 0 || used_cost + cost <= self.get_own_window(io)
     }
 
     /// Returns the least window of `lane` at a receiver. It narrows only over a lease, so that a batch
     /// from before an outage needs no part of the shared window, which hostile lanes can occupy.
-    pub fn get_lease_window(&self, io: &Io, lane: ValidatorIndex) -> usize {
+    pub fn get_lease_window(&self, io: &Context, lane: ValidatorIndex) -> usize {
         self.limits.base_window_bytes / 2 * 3
             + get_period_cost(io, self.lanes[lane.as_usize()].lease_usage)
     }
@@ -271,7 +273,7 @@ impl LaneBudgets {
 
     /// Returns whether `cost` fits in the window of a peer's `lane`. The shared part is for batches
     /// that were sized for a wider window, and for an owner that restarts with a full one.
-    pub fn fits_window(&self, io: &Io, lane: ValidatorIndex, cost: usize) -> bool {
+    pub fn fits_window(&self, io: &Context, lane: ValidatorIndex, cost: usize) -> bool {
         let base_bytes = self.limits.base_window_bytes;
         let get_excess = |other: ValidatorIndex| {
             let window = (base_bytes + base_bytes / 2 + self.get_delivered_cost(io, other))
@@ -307,7 +309,7 @@ impl LaneBudgets {
     }
 
     /// Call once for each verified batch that is proposable.
-    pub fn record_delivery(&mut self, io: &Io, lane: ValidatorIndex, charge: Charge) {
+    pub fn record_delivery(&mut self, io: &Context, lane: ValidatorIndex, charge: Charge) {
         if self.get_byte_rate(io) == 0 {
             self.recent_bytes = (io.now, 0);
         }
@@ -318,7 +320,7 @@ impl LaneBudgets {
     }
 
     /// Returns a lower bound on the transfer bytes that all lanes have delivered in the last second.
-    pub fn get_byte_rate(&self, io: &Io) -> usize {
+    pub fn get_byte_rate(&self, io: &Context) -> usize {
         let (started_at, byte_count) = self.recent_bytes;
         byte_count * usize::from(io.now < started_at + Duration::from_secs(1))
     }
@@ -349,7 +351,7 @@ impl LaneBudgets {
     ///
     /// An owner also counts the latest durable block, which its receivers may not have freed yet.
     /// A fixed margin could not replace that, because one block can fill half of the pool.
-    pub fn has_memory(&self, io: &Io, lane: ValidatorIndex) -> bool {
+    pub fn has_memory(&self, io: &Context, lane: ValidatorIndex) -> bool {
         let budget = &self.lanes[lane.as_usize()];
         let (mut lane_bytes, mut total_bytes) = (budget.held_bytes, self.held_bytes);
         let mut pool_bytes = self.get_receiver_pool_bytes();

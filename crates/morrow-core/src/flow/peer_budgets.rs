@@ -12,8 +12,8 @@ use morrow_types::{Envelope, MAX_CHUNK_BYTES, MAX_MEMBER_IDS, MemberId, Message,
 use super::cost::{MessageCost, get_answer_bytes, get_control_answer_cost};
 
 use crate::io::{FairQueue, MemberOutput, Output, TokenBucket};
-use crate::policy::delays::get_max_request_wait;
-use crate::policy::flow::{ANSWER_BURST, MAX_ANSWER_BACKLOG};
+use crate::pacemaker::delays::get_max_request_wait;
+use crate::pacemaker::flow::{ANSWER_BURST, MAX_ANSWER_BACKLOG};
 
 /// The cost per second that one peer may cause.
 const PEER_RATE: usize = 32 << 20;
@@ -164,14 +164,14 @@ impl PeerBudgets {
     /// Returns when the next queued answer may leave.
     #[inline]
     pub fn get_deadline(&self) -> Duration {
-        match self.answers.is_empty() {
-            true => self
-                .deferred_answers
+        if self.answers.is_empty() {
+            self.deferred_answers
                 .keys()
                 .next()
                 .copied()
-                .unwrap_or(Duration::MAX),
-            false => self.answer_bucket.get_ready_time(self.answer_burst),
+                .unwrap_or(Duration::MAX)
+        } else {
+            self.answer_bucket.get_ready_time(self.answer_burst)
         }
     }
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use morrow_types::Batch;
 
-use crate::io::Io;
-use crate::policy::flow::MAX_DELIVERY_DELAY;
-use crate::policy::flow::MIN_CONGESTION_DELAY;
+use crate::io::Context;
+use crate::pacemaker::flow::MAX_DELIVERY_DELAY;
+use crate::pacemaker::flow::MIN_CONGESTION_DELAY;
 
 /// Returns the wait of a batch or a submission that shows congestion.
-pub(crate) fn get_congestion_delay(io: &Io) -> Duration {
+pub(crate) fn get_congestion_delay(io: &Context) -> Duration {
     io.get_delay(MAX_DELIVERY_DELAY).max(MIN_CONGESTION_DELAY)
 }
 
@@ -27,7 +27,7 @@ pub(crate) struct PendingBatches {
 }
 
 /// The target latency is the wait for a proposal plus one congestion delay.
-fn get_rate_period(io: &Io) -> Duration {
+fn get_rate_period(io: &Context) -> Duration {
     (io.get_block_interval() + get_congestion_delay(io)) * RATE_PERIOD
 }
 
@@ -37,7 +37,7 @@ impl PendingBatches {
     }
 
     /// Removes the batches up to `index`, which a durable block has passed.
-    pub fn release_batches(&mut self, io: &Io, index: u64) {
+    pub fn release_batches(&mut self, io: &Context, index: u64) {
         let count = self.batches.partition_point(|(other, _)| *other <= index);
         if count > 0 {
             let byte_count = self.batches.drain(..count).map(|(_, length)| length).sum();
@@ -51,7 +51,7 @@ impl PendingBatches {
     }
 
     /// Returns the bytes that become durable within the target latency, at the recent rate.
-    pub fn estimate_durable_bytes(&self, io: &Io) -> usize {
+    pub fn estimate_durable_bytes(&self, io: &Context) -> usize {
         let recent =
             (self.releases.iter()).filter(|(time, _)| io.now < *time + get_rate_period(io));
         recent.map(|(_, length)| length).sum::<usize>() / RATE_PERIOD as usize

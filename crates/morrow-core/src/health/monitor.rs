@@ -10,7 +10,7 @@ use std::time::Duration;
 use morrow_types::{HealthClaim, Height, Network, ValidatorIndex};
 
 use crate::io::Now;
-use crate::policy::delays::{
+use crate::pacemaker::delays::{
     ANSWER_HEARTBEATS, HEALTH_POLL_HEARTBEATS, NETWORK_HEIGHT_HEARTBEATS, STALLED_ANSWER_HEARTBEATS,
 };
 
@@ -189,7 +189,7 @@ impl HealthMonitor {
         let get_flags = |claim: &HealthClaim| {
             (
                 claim.is_recovering,
-                claim.is_whole,
+                claim.has_retained_history,
                 claim.is_recovered,
                 claim.is_voting,
             )

@@ -76,9 +76,10 @@ impl TimelinessMonitor {
         let Some(id) = get_round_id(subject) else {
             return;
         };
-        let round = match (current_view..=current_view.plus(MAX_VIEW_LEAD)).contains(&id.0) {
-            true => Some(self.rounds.entry(id).or_default()),
-            false => self.rounds.get_mut(&id),
+        let round = if (current_view..=current_view.plus(MAX_VIEW_LEAD)).contains(&id.0) {
+            Some(self.rounds.entry(id).or_default())
+        } else {
+            self.rounds.get_mut(&id)
         };
         if let Some(round) = round
             && round.deadline.is_none_or(|(time, _)| now <= time)
@@ -114,9 +115,10 @@ impl TimelinessMonitor {
             };
             let scores = (0..).map(ValidatorIndex).zip(&mut self.scores);
             for (validator, score) in scores.filter(|(validator, _)| *validator != proposer) {
-                *score = match round.voters.contains(validator) {
-                    true => self.max_score.min(*score + 1),
-                    false => (-self.max_score).max(*score - 1),
+                *score = if round.voters.contains(validator) {
+                    self.max_score.min(*score + 1)
+                } else {
+                    (-self.max_score).max(*score - 1)
                 };
                 if *score > 0 {
                     self.timely.insert(validator);

@@ -108,7 +108,7 @@ impl<P> Event<P> {
             Self::Sequenced { header, digest } => Event::Sequenced { header, digest },
             Self::StateLost => Event::StateLost,
             Self::VotingResumed { floor } => Event::VotingResumed { floor },
-            Self::TwinDetected { view } => Event::TwinDetected { view },
+            Self::DuplicateInstanceDetected { view } => Event::DuplicateInstanceDetected { view },
             Self::ArithmeticFault { subject } => Event::ArithmeticFault { subject },
             Self::Diverged { height } => Event::Diverged { height },
         }

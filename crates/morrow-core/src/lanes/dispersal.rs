@@ -10,7 +10,7 @@ use morrow_types::{
 };
 
 use crate::flow::cost::{get_max_direct_bytes, get_shard_length, get_shard_threshold};
-use crate::io::Io;
+use crate::io::Context;
 
 /// Splits `batch` into one fragment per validator. `None` if the codec refuses the network's size.
 pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment>> {
@@ -34,7 +34,7 @@ pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment
 }
 
 /// Sends an own `batch` to every peer but `holders`.
-pub(super) fn send_batch(io: &mut Io, batch: &Arc<Batch>, holders: ValidatorSet) {
+pub(super) fn send_batch(io: &mut Context, batch: &Arc<Batch>, holders: ValidatorSet) {
     let (network, peer_count) = (io.network, io.network.validator_count - 1);
     let recipients: Vec<_> = (network.iter_validators())
         .filter(|peer| *peer != io.index && !holders.contains(*peer))

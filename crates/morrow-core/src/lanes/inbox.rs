@@ -12,8 +12,8 @@ use morrow_types::{Batch, BatchId, Fragment, ValidatorIndex};
 
 use super::table::LaneTable;
 use crate::flow::cost::Charge;
-use crate::io::{Io, Timer};
-use crate::policy::delays::FETCH_DELAY;
+use crate::io::{Context, Timer};
+use crate::pacemaker::delays::FETCH_DELAY;
 
 /// What an owner has sent to this validator.
 pub(super) enum Arrival {
@@ -30,7 +30,7 @@ impl Arrival {
         }
     }
 
-    fn get_charge(&self, io: &Io) -> Charge {
+    fn get_charge(&self, io: &Context) -> Charge {
         match self {
             Self::Batch(batch) => {
                 Charge::for_batch(&io.network, batch.get_byte_count(), batch.transfers.len())
@@ -40,7 +40,7 @@ impl Arrival {
     }
 
     /// Waiting data takes memory, and no part of the window.
-    fn get_reservation(&self, io: &Io) -> Charge {
+    fn get_reservation(&self, io: &Context) -> Charge {
         Charge {
             cost: 0,
             ..self.get_charge(io)
@@ -58,7 +58,7 @@ pub(super) struct Inbox {
 
 impl Inbox {
     /// Queues `arrival`, unless its lane has too many batches.
-    pub fn push(&mut self, io: &Io, table: &mut LaneTable, arrival: Arrival) {
+    pub fn push(&mut self, io: &Context, table: &mut LaneTable, arrival: Arrival) {
         let id = arrival.get_id();
         let (waiting, store) = (
             self.lanes.entry(id.lane).or_default(),
@@ -89,7 +89,7 @@ impl Inbox {
     }
 
     /// Gives a slot to all that the budgets allow now, and returns it.
-    pub fn take_admitted(&mut self, io: &mut Io, table: &mut LaneTable) -> Vec<Arrival> {
+    pub fn take_admitted(&mut self, io: &mut Context, table: &mut LaneTable) -> Vec<Arrival> {
         let mut admitted = Vec::new();
         if self.lanes.is_empty() || !io.poll_timer(Timer::Admission, self.retry_at) {
             return admitted;
@@ -124,7 +124,7 @@ impl Inbox {
 }
 
 /// Charges `arrival` to its lane and reserves its slot, or returns the earliest time for that.
-fn admit_arrival(io: &Io, table: &mut LaneTable, arrival: &Arrival) -> Result<(), Duration> {
+fn admit_arrival(io: &Context, table: &mut LaneTable, arrival: &Arrival) -> Result<(), Duration> {
     let (id, charge) = (arrival.get_id(), arrival.get_charge(io));
     let slot = table.get_store(id.lane).get_slot(&id);
     let increase = match slot {

@@ -16,8 +16,8 @@ use crate::body::Placement;
 
 use crate::flow::cost::Charge;
 use crate::flow::get_congestion_delay;
-use crate::io::{BatchStage, Event, Io, Ticket};
-use crate::policy::delays::get_retransmission_timeout;
+use crate::io::{BatchStage, Context, Event, Ticket};
+use crate::pacemaker::delays::get_retransmission_timeout;
 
 /// What one durable block means for the own lane's clients.
 #[derive(Default)]
@@ -56,7 +56,7 @@ pub(super) struct OwnLane {
 }
 
 impl OwnLane {
-    pub fn new(io: &Io) -> Self {
+    pub fn new(io: &Context) -> Self {
         Self {
             tip: BatchId::create_root(io.index),
             progress_at: io.now,
@@ -68,7 +68,7 @@ impl OwnLane {
     }
 
     /// Keeps `batch` for retransmission, and `tickets` for its transfers' answers.
-    pub fn track_batch(&mut self, io: &Io, batch: Arc<Batch>, tickets: Vec<Ticket>) {
+    pub fn track_batch(&mut self, io: &Context, batch: Arc<Batch>, tickets: Vec<Ticket>) {
         let index = batch.id.index;
         let sent = SentBatch {
             batch,
@@ -99,7 +99,7 @@ impl OwnLane {
     /// Appends admitted transfers to the lane, with the lease of `view`.
     pub fn append_batch(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         table: &LaneTable,
         view: View,
         (queued_at, outcome): (Duration, AdmissionOutcome),
@@ -133,7 +133,7 @@ impl OwnLane {
     }
 
     /// Widens the window for the own batch `id`, which has just become proposable.
-    pub fn widen_window(&self, io: &Io, table: &mut LaneTable, id: &BatchId) {
+    pub fn widen_window(&self, io: &Context, table: &mut LaneTable, id: &BatchId) {
         if let Some(sent) = self.sent.get(&id.index).filter(|sent| sent.batch.id == *id) {
             let byte_count = sent.batch.get_byte_count();
             let charge = Charge::for_batch(&io.network, byte_count, sent.tickets.len());
@@ -147,7 +147,7 @@ impl OwnLane {
 
     /// Narrows the window if a batch of this run is late. One of an earlier run may be abandoned.
     /// Returns whether a batch has waited long enough to look for queues.
-    pub fn narrow_window(&self, io: &Io, table: &mut LaneTable) -> bool {
+    pub fn narrow_window(&self, io: &Context, table: &mut LaneTable) -> bool {
         let first_index = table.get_store(io.index).get_ordered_index() + 1;
         let oldest = self.sent.range(first_index..).find(|(_, sent)| {
             !sent.tickets.is_empty() && !table.availability.is_proposable(&sent.batch.id)
@@ -163,14 +163,14 @@ impl OwnLane {
         oldest.is_some_and(|(_, sent)| io.now > sent.created_at + get_congestion_delay(io) / 2)
     }
 
-    pub fn record_pending_index(&mut self, io: &Io, from: ValidatorIndex, index: u64) {
+    pub fn record_pending_index(&mut self, io: &Context, from: ValidatorIndex, index: u64) {
         self.pending_indexes[from.as_usize()] = (index, io.now);
     }
 
     /// Returns whether the acknowledgement shows that more data has left the network's queues.
     pub fn record_acknowledgement(
         &mut self,
-        io: &Io,
+        io: &Context,
         table: &LaneTable,
         from: ValidatorIndex,
         sent_at_ns: u64,
@@ -193,7 +193,7 @@ impl OwnLane {
     /// Repeats the overdue batches. No timeout tells lost data from queued data, so each waits for a
     /// probe that has followed it on the bulk channel, and that has not overtaken it in the
     /// receiver's queues. Returns whether such a probe is needed.
-    pub fn retransmit_batches(&mut self, io: &mut Io, table: &mut LaneTable) -> bool {
+    pub fn retransmit_batches(&mut self, io: &mut Context, table: &mut LaneTable) -> bool {
         let mut needs_probe = false;
         let first_index = table.get_store(io.index).get_ordered_index() + 1;
         for (_, sent) in self.sent.range_mut(first_index..) {
@@ -233,7 +233,7 @@ impl OwnLane {
     /// answers.
     pub fn resolve_tickets(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         block: &DurableBlock,
         placements: &[(BatchId, Vec<Placement>)],
     ) -> Resolutions {

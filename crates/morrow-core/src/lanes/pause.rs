@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use morrow_types::Message;
 
-use crate::io::{DeltaPercent, Io};
+use crate::io::{Context, DeltaPercent};
 use crate::log::DownloadLag;
-use crate::policy::flow::{
+use crate::pacemaker::flow::{
     PAUSE_DELAY, PAUSE_EXTENSION, PAUSE_REPEAT_PERIOD, PAUSE_TIMEOUT, SHORT_LAG_PAUSE_DELAY,
     SHORT_LAG_RETRY_DELAY, SHORT_LAG_TIMEOUT,
 };
@@ -41,7 +41,7 @@ impl LiveDataPause {
         self.is_active
     }
 
-    pub fn record_block(&mut self, io: &Io, transfer_bytes: u64) {
+    pub fn record_block(&mut self, io: &Context, transfer_bytes: u64) {
         if transfer_bytes >= MIN_LARGE_BLOCK_BYTES {
             self.large_block_at = io.now;
         }
@@ -51,7 +51,7 @@ impl LiveDataPause {
     ///
     /// A validator that needs another pause soon after one has ended cannot carry the live data. It
     /// follows by downloads for a while, unless the load falls or the lanes wait for it.
-    pub fn update_state(&mut self, io: &mut Io, lag: Option<DownloadLag>) {
+    pub fn update_state(&mut self, io: &mut Context, lag: Option<DownloadLag>) {
         self.lagging_since = lag.map(|_| self.lagging_since.unwrap_or(io.now));
         self.backlog_since =
             (lag == Some(DownloadLag::Backlog)).then(|| self.backlog_since.unwrap_or(io.now));
@@ -92,7 +92,7 @@ impl LiveDataPause {
         }
     }
 
-    fn has_ended_within(&self, io: &Io, period: DeltaPercent) -> bool {
+    fn has_ended_within(&self, io: &Context, period: DeltaPercent) -> bool {
         (self.ended_at).is_some_and(|time| io.now < time + io.get_delay(period))
     }
 }
@@ -112,7 +112,7 @@ mod tests {
             monotonic: Duration::ZERO,
             unix_ms: 0,
         };
-        let mut io = Io::new(
+        let mut io = Context::new(
             genesis.to_network(),
             ValidatorIndex(0),
             [0; 32],

@@ -10,9 +10,9 @@ use std::time::Duration;
 use morrow_types::{BatchId, Message, Report};
 
 use super::schedule::LaneSchedule;
-use crate::io::{Io, Timer};
-use crate::policy::delays::RESEND_PERIOD;
-use crate::policy::flow::{PREVIEW_GAP, URGENT_STATEMENT_DELAY};
+use crate::io::{Context, Timer};
+use crate::pacemaker::delays::RESEND_PERIOD;
+use crate::pacemaker::flow::{PREVIEW_GAP, URGENT_STATEMENT_DELAY};
 
 /// The most statements of each kind in one message, which fits the control channel's limit.
 const MAX_STATEMENT_COUNT: usize = 700;
@@ -53,7 +53,7 @@ pub(super) struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(io: &mut Io) -> Self {
+    pub fn new(io: &mut Context) -> Self {
         Self {
             reports: Pending::default(),
             echoes: Pending::default(),
@@ -86,24 +86,24 @@ impl Reporter {
     }
 
     /// Sends the pending statements soon, even if no slot is near.
-    pub fn request_flush(&mut self, io: &Io) {
+    pub fn request_flush(&mut self, io: &Context) {
         self.due_at = (self.due_at).min(io.now + io.get_delay(URGENT_STATEMENT_DELAY));
     }
 
     /// Sends the pending statements at once. After a resend period of silence it sends an empty
     /// message, whose number shows peers a lost message or a restart.
-    pub fn flush_now(&mut self, io: &Io) {
+    pub fn flush_now(&mut self, io: &Context) {
         if self.count_pending() > 0 || self.is_silent(io) {
             self.due_at = io.now;
         }
     }
 
-    pub fn is_silent(&self, io: &Io) -> bool {
+    pub fn is_silent(&self, io: &Context) -> bool {
         self.count_pending() == 0 && io.now >= self.sent_at + io.get_delay(RESEND_PERIOD)
     }
 
     /// Sends the broadcast or the preview that is due. Returns what this validator must count.
-    pub fn poll(&mut self, io: &mut Io, schedule: &LaneSchedule) -> Option<Arc<Report>> {
+    pub fn poll(&mut self, io: &mut Context, schedule: &LaneSchedule) -> Option<Arc<Report>> {
         if self.count_pending() > 0 && !std::mem::replace(&mut self.has_slot, true) {
             self.due_at = self.due_at.min(schedule.get_next_slot(io, io.now));
         }
@@ -124,7 +124,7 @@ impl Reporter {
         Some(report)
     }
 
-    fn poll_preview(&mut self, io: &mut Io, schedule: &LaneSchedule) -> Option<Arc<Report>> {
+    fn poll_preview(&mut self, io: &mut Context, schedule: &LaneSchedule) -> Option<Arc<Report>> {
         let has_preview = self.reports.has_preview() || self.echoes.has_preview();
         let leader = schedule.awaited_leader.filter(|_| has_preview)?;
         if !io.poll_timer(

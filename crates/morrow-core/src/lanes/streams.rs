@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use morrow_types::{Message, ValidatorIndex, ValidatorSet};
 
-use crate::io::Io;
-use crate::policy::delays::RESEND_PERIOD;
+use crate::io::Context;
+use crate::pacemaker::delays::RESEND_PERIOD;
 
 /// Numbers start at a random value, so one that is further away is from another process.
 const MAX_NUMBER_DISTANCE: u64 = 1 << 40;
@@ -53,7 +53,7 @@ impl StatementStreams {
         }
     }
 
-    pub fn record_message(&mut self, io: &mut Io, from: ValidatorIndex, number: u64) {
+    pub fn record_message(&mut self, io: &mut Context, from: ValidatorIndex, number: u64) {
         let run = &mut self.streams[from.as_usize()].run;
         if run.is_some_and(|(_, last)| !is_same_process(number, last)) {
             self.restarted.insert(from);
@@ -95,7 +95,7 @@ impl StatementStreams {
     }
 
     /// Returns whether `peer` gets a snapshot. It may ask twice as often as an honest peer does.
-    pub fn record_request(&mut self, io: &Io, peer: ValidatorIndex) -> bool {
+    pub fn record_request(&mut self, io: &Context, peer: ValidatorIndex) -> bool {
         let next_answer_at = &mut self.streams[peer.as_usize()].next_answer_at;
         let is_allowed = io.now >= *next_answer_at;
         if is_allowed {
@@ -105,7 +105,7 @@ impl StatementStreams {
     }
 
     /// Asks `peer` for a snapshot if it has a gap, at most once per resend period.
-    pub fn request_snapshot(&mut self, io: &mut Io, peer: ValidatorIndex) {
+    pub fn request_snapshot(&mut self, io: &mut Context, peer: ValidatorIndex) {
         let stream = &mut self.streams[peer.as_usize()];
         if stream.has_gap()
             && io.now >= stream.next_request_at

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use morrow_types::{ClockState, DataRecord, DurableBlock, Height, ValidatorIndex, View};
 
-use super::downloads::Downloads;
-use super::history::History;
 use super::sequencer::Tip;
-use crate::io::Io;
+use crate::io::Context;
+use crate::sync::Downloads;
+use crate::sync::History;
 
 /// Up to this far behind the target, lanes and consensus usually close the gap themselves, and
 /// fetching whole blocks would only add load. At least two blocks, and at most half the pending limit.
@@ -53,7 +53,7 @@ fn compute_max_live_lag(block_period: Duration) -> u64 {
 
 impl BlockSync {
     pub(super) fn new(
-        io: &Io,
+        io: &Context,
         height: Height,
         missing: Vec<RangeInclusive<Height>>,
         retention_ms: Option<u64>,
@@ -89,7 +89,7 @@ impl BlockSync {
         self.window_height == Height(0)
     }
 
-    pub(super) fn raise_target(&mut self, io: &Io, durable_height: Height, height: Height) {
+    pub(super) fn raise_target(&mut self, io: &Context, durable_height: Height, height: Height) {
         if self.network_height <= durable_height {
             self.waiting_since = io.now;
         }
@@ -103,16 +103,17 @@ impl BlockSync {
     /// Records that the window holds the keys of the block at `window_height`.
     pub(super) fn record_window_block(
         &mut self,
-        io: &Io,
+        io: &Context,
         tip: &Tip,
         height: Height,
         timestamp_ms: u64,
     ) {
         if height == self.window_height {
             let is_last = timestamp_ms < io.network.get_window_start_ms(tip.timestamp_ms);
-            self.window_height = match is_last {
-                true => tip.clock.early_ranges.find_highest(height.minus(1)),
-                false => height.minus(1),
+            self.window_height = if is_last {
+                tip.clock.early_ranges.find_highest(height.minus(1))
+            } else {
+                height.minus(1)
             };
             self.window_timestamp_ms = timestamp_ms;
         }
@@ -135,7 +136,7 @@ impl BlockSync {
     }
 
     /// Returns a certified height that an honest peer has reached, so that every lower block is durable.
-    pub(super) fn get_honest_peer_height(&self, io: &Io) -> Height {
+    pub(super) fn get_honest_peer_height(&self, io: &Context) -> Height {
         let mut heights = Vec::from_iter(self.peer_heights.values().copied());
         heights.sort_unstable();
         let height = heights
@@ -147,7 +148,7 @@ impl BlockSync {
     /// Removes and returns a downloaded block up to `max_height` that waits for no other.
     pub(super) fn take_history_block(
         &mut self,
-        io: &Io,
+        io: &Context,
         max_height: Height,
     ) -> Option<Arc<DurableBlock>> {
         self.downloads.take_block(|height| {
@@ -156,7 +157,7 @@ impl BlockSync {
     }
 
     /// Writes an older block if storage lacks it.
-    pub(super) fn store_history(&mut self, io: &mut Io, block: Arc<DurableBlock>) {
+    pub(super) fn store_history(&mut self, io: &mut Context, block: Arc<DurableBlock>) {
         let header = block.certified.header;
         let clock = ClockState::decode(&io.network, &block.lane_indexes);
         if self.history.is_missing(header.height) {
@@ -177,7 +178,7 @@ impl BlockSync {
 
     /// Gives up on blocks that time has moved out of the window or of the retention period. Peers
     /// prune them, so waiting for one to arrive and show its age could take for ever.
-    pub(super) fn expire_requests(&mut self, io: &Io, tip: &Tip) {
+    pub(super) fn expire_requests(&mut self, io: &Context, tip: &Tip) {
         let window_start_ms = io.network.get_window_start_ms(tip.timestamp_ms);
         if self.window_timestamp_ms < window_start_ms {
             self.window_height = tip.clock.early_ranges.find_highest(self.window_height);

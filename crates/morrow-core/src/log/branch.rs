@@ -15,12 +15,12 @@ use morrow_types::{
     ValidatorIndex, ValidatorSet, View, hash_lane_indexes,
 };
 
-use super::header_filter::BranchReport;
 use super::jobs::start_report_check;
 use super::state::Log;
 use super::survey::BranchSurvey;
-use crate::io::{Event, Io};
-use crate::policy::delays::RESEND_PERIOD;
+use crate::io::{Context, Event};
+use crate::pacemaker::delays::RESEND_PERIOD;
+use crate::sync::BranchReport;
 
 impl Log {
     /// Returns the view and the proposal that the next block must name as its parent.
@@ -29,7 +29,7 @@ impl Log {
     }
 
     /// Abandons all blocks above the tip, whose proposal a quorum has notarized again in `view`.
-    pub fn apply_recovery(&mut self, io: &mut Io, view: View) {
+    pub fn apply_recovery(&mut self, io: &mut Context, view: View) {
         self.record_recovery(io);
         self.tip.view = view;
         self.sync.downloads.filter.recovery_height = Some(self.tip.height);
@@ -46,9 +46,10 @@ impl Log {
     /// Returns the message that proves the durable height to a peer.
     pub fn create_height_proof(&self) -> Option<Message> {
         let certified = self.get_durable_header()?;
-        Some(match self.has_recovery {
-            true => Message::DurableHeader(Arc::new(self.create_checkpoint()?)),
-            false => Message::Certificate(Arc::new(certified.to_certificate())),
+        Some(if self.has_recovery {
+            Message::DurableHeader(Arc::new(self.create_checkpoint()?))
+        } else {
+            Message::Certificate(Arc::new(certified.to_certificate()))
         })
     }
 
@@ -58,13 +59,13 @@ impl Log {
     }
 
     /// Returns whether a valid certificate may belong to an abandoned branch.
-    pub fn may_have_branches(&self, io: &Io) -> bool {
+    pub fn may_have_branches(&self, io: &Context) -> bool {
         self.has_recovery || self.is_survey_open(io)
     }
 
     /// An isolated validator may reach only holders of an abandoned branch, so time alone does not
     /// end the survey. Any quorum includes an honest member that took part in the latest recovery.
-    pub fn is_survey_open(&self, io: &Io) -> bool {
+    pub fn is_survey_open(&self, io: &Context) -> bool {
         self.survey.is_open(io, io.network.quorum - 1)
     }
 
@@ -75,7 +76,7 @@ impl Log {
     }
 
     /// Returns whether a peer's durability certificate for `subject` counts only with its header.
-    pub fn requires_header(&self, io: &Io, subject: &Subject) -> bool {
+    pub fn requires_header(&self, io: &Context, subject: &Subject) -> bool {
         self.may_have_branches(io)
             && (self.pending.iter()).all(|pending| pending.vote.subject != *subject)
     }
@@ -87,7 +88,7 @@ impl Log {
 
     /// Returns whether quorum - 1 of `responders` list the same recoveries. This validator may know
     /// no branch, so fewer could be as many abandoned holders as current ones.
-    fn has_agreement(&self, io: &Io, responders: ValidatorSet) -> bool {
+    fn has_agreement(&self, io: &Context, responders: ValidatorSet) -> bool {
         let reports = &self.sync.downloads.filter.reports;
         let peers = responders.iter().filter(|it| !self.is_report_pending(*it));
         let get_branch_id =
@@ -99,7 +100,7 @@ impl Log {
     }
 
     /// Records that `peer` has shown its branch.
-    pub fn record_responder(&mut self, io: &Io, peer: ValidatorIndex) {
+    pub fn record_responder(&mut self, io: &Context, peer: ValidatorIndex) {
         self.survey.responders.insert(peer);
         if self.is_survey_open(io) && self.has_agreement(io, self.survey.responders) {
             self.survey.is_complete = true;
@@ -107,7 +108,7 @@ impl Log {
     }
 
     /// Forgets the members of the previous epoch. The survey starts again if it is needed.
-    pub(super) fn reset_survey(&mut self, io: &Io) {
+    pub(super) fn reset_survey(&mut self, io: &Context) {
         self.sync.downloads.filter.reports.clear();
         self.survey = BranchSurvey::new(io, self.may_have_branches(io));
     }
@@ -119,7 +120,7 @@ impl Log {
 
     /// Returns this validator and the peers that have shown a log which fits its own. Once the log
     /// lists a recovery, only a header shows that, because a peer that missed the recovery sends none.
-    pub fn get_eligible_witnesses(&self, io: &Io) -> ValidatorSet {
+    pub fn get_eligible_witnesses(&self, io: &Context) -> ValidatorSet {
         let peers = match self.tip.clock.recoveries.iter_heights().next() {
             Some(_) => self.survey.header_senders,
             None => self.survey.responders,
@@ -133,7 +134,7 @@ impl Log {
     /// from a later epoch. `peer_count` known peers are certain to be running if that epoch is current.
     pub fn accepts_handover(
         &self,
-        io: &Io,
+        io: &Context,
         handover: &Handover,
         responders: ValidatorSet,
         peer_count: usize,
@@ -154,7 +155,7 @@ impl Log {
     /// Returns the unverified certificate of the last `block` of `from`, if the log may follow it.
     pub fn receive_header(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         from: ValidatorIndex,
         block: &Checkpoint,
     ) -> Option<Arc<Certificate>> {
@@ -172,7 +173,7 @@ impl Log {
 
     /// A report that can stop the validator or exclude a block counts only once a verified block
     /// shows that its branch exists.
-    fn check_report(&mut self, io: &mut Io, from: ValidatorIndex, block: &Checkpoint) {
+    fn check_report(&mut self, io: &mut Context, from: ValidatorIndex, block: &Checkpoint) {
         let (network, downloads) = (&io.network, &self.sync.downloads);
         let position =
             BranchPosition::from_block(network, &block.certified.header, &block.lane_indexes);
@@ -209,7 +210,7 @@ impl Log {
     /// fewer than a quorum count only if they prove a recovery that follows all of this log's.
     pub(super) fn record_report(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         from: ValidatorIndex,
         height: Height,
         report: BranchReport,
@@ -247,7 +248,7 @@ mod tests {
     use crate::io::Now;
 
     /// Returns the uncertified block of epoch 1 at `height`, after recoveries at `recovery_heights`.
-    fn create_block(io: &Io, height: u64, recovery_heights: &[u64]) -> Checkpoint {
+    fn create_block(io: &Context, height: u64, recovery_heights: &[u64]) -> Checkpoint {
         let (mut clock, mut lane_indexes) = (ClockState::default(), vec![get_base_index(1); 4]);
         for &height in recovery_heights {
             (clock.recoveries).add_recovery(Height(height), &Digest([height as u8; 32]));
@@ -277,10 +278,10 @@ mod tests {
 
     /// Returns an empty log, a handover at height 25 after recoveries at `recovery_heights`, and the
     /// last block of a branch with 17 recoveries, at the heights 10, 20, 30 and so on.
-    fn create_log(recovery_heights: &[u64]) -> (Io, Log, Handover, Checkpoint) {
+    fn create_log(recovery_heights: &[u64]) -> (Context, Log, Handover, Checkpoint) {
         let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
         let (network, index) = (genesis.to_network(), ValidatorIndex(0));
-        let mut io = Io::new(network, index, [0; 32], Duration::ZERO, Now::default());
+        let mut io = Context::new(network, index, [0; 32], Duration::ZERO, Now::default());
         let log = Log::new(&mut io, &mut Restored::default(), None, Default::default());
         let block = create_block(&io, 25, recovery_heights);
         let handover = Handover {

@@ -15,8 +15,8 @@ use morrow_types::{Height, LogHeader, MAX_ID_LEAD_MS};
 use super::block_sync::MAX_PENDING_BLOCKS;
 use super::sequencer::Tip;
 use super::state::{Commit, Log};
-use crate::io::{Event, Io, Timer};
-use crate::policy::delays::RESEND_PERIOD;
+use crate::io::{Context, Event, Timer};
+use crate::pacemaker::delays::RESEND_PERIOD;
 
 /// The memory that parallel downloads aim at, and the bounds on their number.
 const DOWNLOAD_BYTES: u64 = 192 << 20;
@@ -56,10 +56,11 @@ impl Log {
         let previous_height = self.sync.network_height.minus(1);
         let lacks_blocks = self.is_behind() || (is_paused && previous_height > self.tip.height);
         let has_backlog = lacks_blocks && !self.sync.downloads.has_above(previous_height);
-        let lag = match has_backlog || !self.sync.is_window_complete() {
-            true => Some(DownloadLag::Backlog),
-            false => lacks_blocks
-                .then(|| DownloadLag::Blocks(self.sync.network_height.0 - self.tip.height.0)),
+        let lag = if has_backlog || !self.sync.is_window_complete() {
+            Some(DownloadLag::Backlog)
+        } else {
+            lacks_blocks
+                .then(|| DownloadLag::Blocks(self.sync.network_height.0 - self.tip.height.0))
         };
         let next_height = self.tip.height.plus(1);
         lag.filter(|_| {
@@ -84,7 +85,7 @@ impl Log {
 
     /// Decides whether to skip ahead. A signer of a certificate is at most `MAX_PENDING_BLOCKS`
     /// above its durable height, so every skipped height has a certificate of its own.
-    fn update_jump(&mut self, io: &Io) {
+    fn update_jump(&mut self, io: &Context) {
         let (parameters, next_height) = (io.network.parameters, self.get_durable_height().plus(1));
         let window_length =
             (parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS) / parameters.block_interval_ms;
@@ -112,7 +113,7 @@ impl Log {
     }
 
     /// A caller that `is_sequencing` gets some time to build recent blocks from their batches.
-    pub fn start_downloads(&mut self, io: &mut Io, is_sequencing: bool) {
+    pub fn start_downloads(&mut self, io: &mut Context, is_sequencing: bool) {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
         // A handover raises the target, and can be accepted from fewer peers than the survey needs.
@@ -195,7 +196,7 @@ impl Log {
     }
 
     /// Applies a downloaded certificate or older block, and returns whether there was one.
-    pub(super) fn apply_partial_download(&mut self, io: &mut Io) -> bool {
+    pub(super) fn apply_partial_download(&mut self, io: &mut Context) -> bool {
         let (next_height, window_height) =
             (self.get_durable_height().plus(1), self.sync.window_height);
         if self.is_next_block_sequenced()
@@ -205,12 +206,12 @@ impl Log {
             return self.certificates.insert(next_height, certificate).is_none();
         }
         let is_complete = self.sync.is_window_complete();
-        let block = match is_complete {
-            true => self.sync.take_history_block(io, next_height.minus(1)),
-            false => self
-                .sync
+        let block = if is_complete {
+            self.sync.take_history_block(io, next_height.minus(1))
+        } else {
+            self.sync
                 .downloads
-                .take_block(|height| height == window_height),
+                .take_block(|height| height == window_height)
         };
         let Some(block) = block else {
             return false;
@@ -235,7 +236,7 @@ impl Log {
 
     /// Requires the block below `header` to have the digest that it names. Returns `false` if the log
     /// already has another block there.
-    fn link_predecessor(&mut self, io: &mut Io, header: &LogHeader) -> bool {
+    fn link_predecessor(&mut self, io: &mut Context, header: &LogHeader) -> bool {
         let (sync, height) = (&mut self.sync, header.height.minus(1));
         let digests = &mut sync.downloads.filter.digests;
         digests.remove(&header.height);
@@ -253,7 +254,7 @@ impl Log {
     }
 
     /// Makes the next downloaded block durable.
-    pub(super) fn commit_downloaded(&mut self, io: &mut Io) -> Option<Commit> {
+    pub(super) fn commit_downloaded(&mut self, io: &mut Context) -> Option<Commit> {
         if self.is_next_block_sequenced() || self.window.is_none() {
             return None;
         }

@@ -5,17 +5,17 @@ use std::sync::Arc;
 use morrow_crypto::{Digest, Signer};
 use morrow_types::{Finality, Handover, get_base_index};
 
-use super::downloads::Downloads;
 use super::sequencer::Expansion;
 use super::state::Log;
-use crate::io::Io;
+use crate::io::Context;
+use crate::sync::Downloads;
 
 impl Log {
     /// Sequences the handover to `configuration`, once every lower block is synced with its
     /// certificate. After the handover, nobody could complete a missing one.
     pub fn start_handover(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         signer: &Arc<dyn Signer>,
         configuration: Digest,
         lane_count: usize,
@@ -38,7 +38,7 @@ impl Log {
     }
 
     /// Continues with the peers and parameters of `io`. No job may be running, and no write unsynced.
-    pub fn enter_epoch(&mut self, io: &Io) {
+    pub fn enter_epoch(&mut self, io: &Context) {
         let previous = std::mem::replace(&mut self.sync.downloads, Downloads::new(&io.network));
         self.sync.downloads.filter = previous.filter;
         self.reset_survey(io);
@@ -54,7 +54,7 @@ impl Log {
     }
 
     /// Makes the verified `handover` into the epoch of `io` a target of catch-up.
-    pub fn add_handover(&mut self, io: &Io, handover: &Handover) {
+    pub fn add_handover(&mut self, io: &Context, handover: &Handover) {
         self.sync.downloads.handover = Some(Arc::new(handover.to_block()));
         self.sync.raise_target(
             io,
@@ -78,7 +78,7 @@ mod tests {
     fn refusals_of_the_previous_members_do_not_count() {
         let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
         let (network, index) = (genesis.to_network(), ValidatorIndex(0));
-        let mut io = Io::new(network, index, [0; 32], Duration::ZERO, Now::default());
+        let mut io = Context::new(network, index, [0; 32], Duration::ZERO, Now::default());
         let mut log = Log::new(&mut io, &mut Restored::default(), None, Default::default());
         let history = &mut log.sync.history;
         history.add_missing(Height(1)..=Height(1));

@@ -7,12 +7,7 @@
 mod block_sync;
 mod branch;
 mod catch_up;
-mod download;
-mod download_limit;
-mod downloads;
 mod handover;
-mod header_filter;
-mod history;
 mod jobs;
 mod sequencer;
 

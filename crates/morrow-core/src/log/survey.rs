@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use morrow_types::{Network, ValidatorIndex, ValidatorSet};
 
-use crate::io::{DeltaPercent, Io};
+use crate::io::{Context, DeltaPercent};
 
 /// How long after its first message a member gets to show its branch. One without a share shows none.
 const SURVEY_TIMEOUT: DeltaPercent = DeltaPercent(1000);
@@ -27,7 +27,7 @@ pub(super) struct BranchSurvey {
 }
 
 impl BranchSurvey {
-    pub fn new(io: &Io, is_open: bool) -> Self {
+    pub fn new(io: &Context, is_open: bool) -> Self {
         Self {
             responders: ValidatorSet::default(),
             header_senders: ValidatorSet::default(),
@@ -48,7 +48,7 @@ impl BranchSurvey {
     }
 
     /// Returns whether the survey is incomplete, and fewer than `peer_count` contacts have timed out.
-    pub fn is_open(&self, io: &Io, peer_count: usize) -> bool {
+    pub fn is_open(&self, io: &Context, peer_count: usize) -> bool {
         !self.is_complete
             && self
                 .deadlines

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::round::Slot;
-use crate::io::{Io, Timer};
+use crate::io::{Context, Timer};
 
 const COMBINER_COUNT: u64 = 8;
 
@@ -23,7 +23,7 @@ pub(super) struct CombiningDeferral {
 
 impl CombiningDeferral {
     /// Call when `slot` has a quorum of votes. Returns whether its job must wait.
-    pub fn try_defer(&mut self, io: &mut Io, slot: Slot) -> bool {
+    pub fn try_defer(&mut self, io: &mut Context, slot: Slot) -> bool {
         let is_deferred = !self.delay.is_zero() && !is_combiner(io, slot);
         if is_deferred {
             let deadline = *self.deadlines.entry(slot).or_insert(io.now + self.delay);
@@ -33,7 +33,7 @@ impl CombiningDeferral {
     }
 
     /// Returns the slots whose wait is over.
-    pub fn take_due(&mut self, io: &mut Io) -> Vec<Slot> {
+    pub fn take_due(&mut self, io: &mut Context) -> Vec<Slot> {
         let is_due = |_: &Slot, time: &mut Duration| io.poll_timer(Timer::DeferredCombining, *time);
         Vec::from_iter(self.deadlines.extract_if(.., is_due).map(|(slot, _)| slot))
     }
@@ -43,7 +43,7 @@ impl CombiningDeferral {
     }
 
     /// Returns whether peers are likely to wait for this validator's certificate of `slot`.
-    pub fn is_awaited(&self, io: &Io, slot: Slot) -> bool {
+    pub fn is_awaited(&self, io: &Context, slot: Slot) -> bool {
         !self.delay.is_zero()
             && io.network.validator_count as u64 > COMBINER_COUNT
             && is_combiner(io, slot)
@@ -51,7 +51,7 @@ impl CombiningDeferral {
 }
 
 /// The combiners rotate, so that each validator keeps measuring its own jobs.
-fn is_combiner(io: &Io, slot: Slot) -> bool {
+fn is_combiner(io: &Context, slot: Slot) -> bool {
     let count = io.network.validator_count as u64;
     let round_number = match slot {
         Slot::View(view, kind, _) => view.0 % count * 3 + kind as u64,

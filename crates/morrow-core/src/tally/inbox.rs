@@ -10,7 +10,7 @@ use std::sync::Arc;
 use morrow_types::{Certificate, Offense, Subject, ValidatorIndex};
 
 use super::jobs::start_certificate_check;
-use crate::io::Io;
+use crate::io::Context;
 
 /// The limit on one peer's waiting certificates. It holds the longest answer to a request.
 const MAX_QUEUED_CERTIFICATES: usize = 96;
@@ -28,7 +28,12 @@ impl CertificateInbox {
         }
     }
 
-    pub fn push(&mut self, io: &mut Io, source: ValidatorIndex, certificate: Arc<Certificate>) {
+    pub fn push(
+        &mut self,
+        io: &mut Context,
+        source: ValidatorIndex,
+        certificate: Arc<Certificate>,
+    ) {
         // Valid certificates are unique, so the copies from honest peers share one check.
         if io
             .peers
@@ -49,7 +54,7 @@ impl CertificateInbox {
     /// Ends the running check of `source`, and starts its next one.
     pub fn complete(
         &mut self,
-        io: &mut Io,
+        io: &mut Context,
         source: ValidatorIndex,
         is_valid: bool,
         is_needed: impl Fn(&Subject) -> bool,

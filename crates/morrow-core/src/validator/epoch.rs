@@ -6,9 +6,10 @@ use morrow_types::Transfer;
 
 use super::start::MemberState;
 use super::state::Validator;
-use crate::consensus::{NextEpoch, VoteFloors};
-use crate::io::{Input, Io, Now, Output, Ticket};
+use crate::consensus::NextEpoch;
+use crate::io::{Context, Input, Now, Output, Ticket};
 use crate::log::Log;
+use crate::voting::VoteFloors;
 
 /// The honest validator of one epoch, or an adversary that wraps it. It sees only that epoch's
 /// messages, and peers only by their index. See [`crate::Machine`] for the order of calls.
@@ -56,11 +57,11 @@ impl EpochMachine for Validator {
 }
 
 impl Validator {
-    pub(crate) fn get_io(&self) -> &Io {
+    pub(crate) fn get_io(&self) -> &Context {
         &self.io
     }
 
-    pub(crate) fn get_io_mut(&mut self) -> &mut Io {
+    pub(crate) fn get_io_mut(&mut self) -> &mut Context {
         &mut self.io
     }
 

@@ -7,7 +7,7 @@ use morrow_crypto::Digest;
 use morrow_types::Subject;
 
 use super::state::Validator;
-use crate::health::TWIN_REPORT_PERIOD;
+use crate::health::DUPLICATE_INSTANCE_REPORT_PERIOD;
 use crate::io::Now;
 use crate::status::{FlowStatus, Participation, PeerStatus, Status};
 
@@ -18,7 +18,7 @@ impl Validator {
         let is_network_height_known = self.health.is_network_height_known(clocks);
         let missing_block_count = self
             .count_missing_blocks(clocks)
-            .max(u64::from(!self.is_whole(clocks)));
+            .max(u64::from(!self.has_retained_history(clocks)));
         let (io, view) = (&self.io, self.consensus.get_view());
         let get_age_ms = |time: Duration| now.saturating_sub(time).as_millis() as u64;
         let voters = [
@@ -56,9 +56,10 @@ impl Validator {
                     .get_peer_claim(peer)
                     .is_some_and(|claim| claim.is_voting && claim.is_recovered),
             is_timely: own_claim.timely_voters.contains(peer),
-            claim: match peer == io.index {
-                true => Some(Arc::clone(&own_claim)),
-                false => self.get_peer_claim(peer).cloned(),
+            claim: if peer == io.index {
+                Some(Arc::clone(&own_claim))
+            } else {
+                self.get_peer_claim(peer).cloned()
             },
             claim_age_ms: self.health.get_claim_time(peer).map(get_age_ms),
             is_skipped: self.consensus.is_listed(peer),
@@ -109,7 +110,7 @@ impl Validator {
             confirmation_age_ms: (self.health.get_confirmation_age(clocks))
                 .map(|age| age.as_millis() as u64),
             is_caught_up: self.is_caught_up(clocks),
-            is_whole: missing_block_count == 0,
+            has_retained_history: missing_block_count == 0,
             is_recovered: self.is_recovered(clocks),
             has_history: self.has_history(clocks),
             has_lost_reports: !self.have_lost_reports_expired(),
@@ -119,8 +120,11 @@ impl Validator {
             unavailable_gaps: history.list_unavailable_gaps(&io.network),
             healthy_peer_count: peers.iter().filter(|peer| peer.is_healthy).count(),
             voting: self.get_voting_state(),
-            has_twin: (self.restart.get_twin_time().max(self.twin.proven_at))
-                .is_some_and(|time| now < time + TWIN_REPORT_PERIOD),
+            has_duplicate_instance: (self
+                .restart
+                .get_duplicate_instance_time()
+                .max(self.duplicate_instance.proven_at))
+            .is_some_and(|time| now < time + DUPLICATE_INSTANCE_REPORT_PERIOD),
             pending_transfer_count: self.lanes.count_pending_transfers(),
             window_key_count: self.log.get_window_key_count(),
             offenders: change

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use morrow_crypto::Signer;
 use morrow_types::{Batch, Configuration, Evidence, LogRecord, Network, ValidatorIndex};
 
-use crate::consensus::VoteFloors;
-use crate::io::{Io, LogCounts, Now};
+use crate::io::{Context, LogCounts, Now};
 use crate::log::Log;
-use crate::policy::delays::get_inactivity_timeout;
+use crate::pacemaker::delays::get_inactivity_timeout;
+use crate::voting::VoteFloors;
 
 /// The settings of one validator in one epoch.
 #[derive(Clone, Copy)]
@@ -22,9 +22,9 @@ pub struct Config {
 }
 
 impl Config {
-    pub(crate) fn create_io(&self, log_counts: [LogCounts; 2], now: Now) -> Io {
+    pub(crate) fn create_io(&self, log_counts: [LogCounts; 2], now: Now) -> Context {
         let timeout = get_inactivity_timeout(&self.network);
-        Io::new(self.network, self.index, self.seed, timeout, now).with_log_counts(log_counts)
+        Context::new(self.network, self.index, self.seed, timeout, now).with_log_counts(log_counts)
     }
 }
 

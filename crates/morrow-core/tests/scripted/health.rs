@@ -49,9 +49,10 @@ fn wiped_or_restored_validator_misses_blocks_until_all_are_synced() {
         cluster.run_for(2500);
         let height = cluster.get_status(1).durable_height;
         cluster.cut_power(0);
-        match is_wiped {
-            true => cluster.nodes[0].disk.wipe(),
-            false => cluster.nodes[0].disk.roll_back(&backup),
+        if is_wiped {
+            cluster.nodes[0].disk.wipe()
+        } else {
+            cluster.nodes[0].disk.roll_back(&backup)
         }
         cluster.start(0);
         for step in 0..5000 {
@@ -202,7 +203,7 @@ fn healthy_peer_count_follows_a_crash_and_a_wipe() {
         cluster.run_for(10);
         let status = cluster.get_status(1);
         assert!(
-            status.is_whole && status.healthy_peer_count == 6,
+            status.has_retained_history && status.healthy_peer_count == 6,
             "{status:?}"
         );
     }
@@ -274,7 +275,7 @@ fn history_that_every_peer_has_pruned_does_not_count_as_missing() {
     // The missing count stays at 1 until the lost reports have expired.
     assert!((0..2).all(|index| get_block_counts(&cluster, index) == [1, 0, 40]));
     for index in 0..2 {
-        cluster.run_until(|cluster| cluster.get_status(index).is_whole);
+        cluster.run_until(|cluster| cluster.get_status(index).has_retained_history);
         assert_eq!(get_block_counts(&cluster, index), [0, 0, 40]);
         assert!(cluster.get_status(index).has_all_available_blocks());
         let storage = &cluster.nodes[index].process.as_ref().unwrap().storage;
@@ -296,7 +297,7 @@ fn history_that_only_a_stopped_peer_holds_stays_missing_until_it_returns() {
     run_with_pruned_history(&mut cluster, 6);
     assert_eq!(get_block_counts(&cluster, 0), [40, 40, 0]);
     let status = cluster.get_status(0);
-    assert!(!status.is_whole && status.has_all_available_blocks());
+    assert!(!status.has_retained_history && status.has_all_available_blocks());
     cluster.start(6);
     run_with_pruned_history(&mut cluster, 6);
     assert_eq!(get_block_counts(&cluster, 0), [0, 0, 0]);
@@ -354,12 +355,12 @@ fn validator_that_keeps_only_its_vote_log_is_not_whole_for_a_lease() {
     cluster.start(3);
     let lease_views = cluster.network.get_lease_views();
     while cluster.get_status(0).view <= loss_view.plus(lease_views) {
-        assert!(!cluster.get_status(3).is_whole);
+        assert!(!cluster.get_status(3).has_retained_history);
         cluster.run_for(500);
     }
     assert_eq!(
         cluster.get_status(3).voting,
         morrow_core::VotingState::Voting
     );
-    cluster.run_until(|cluster| cluster.get_status(3).is_whole);
+    cluster.run_until(|cluster| cluster.get_status(3).has_retained_history);
 }

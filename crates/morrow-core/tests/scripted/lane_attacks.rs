@@ -126,7 +126,8 @@ fn reports_of_wiped_validators_do_not_finalize_a_batch_that_nobody_holds() {
             cluster.start(index);
             cluster.run_until(|cluster| {
                 let status = cluster.get_status(index);
-                status.voting == VotingState::Voting && (status.is_whole || holder_count == 2)
+                status.voting == VotingState::Voting
+                    && (status.has_retained_history || holder_count == 2)
             });
         }
         cluster.run_to_phase(500);

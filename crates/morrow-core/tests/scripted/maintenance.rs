@@ -149,7 +149,7 @@ fn offender_does_not_count_at_a_validator_that_has_lost_its_evidence() {
     cluster.run_until(|cluster| cluster.get_status(1).offenders == [to_member(3)]);
     for index in 0..3 {
         wipe_and_start(&mut cluster, index);
-        cluster.run_until(|cluster| cluster.get_status(index).is_whole);
+        cluster.run_until(|cluster| cluster.get_status(index).has_retained_history);
         cluster.run_for(10_000);
         assert!(!cluster.get_status(index).is_safe_to_stop(3));
         assert_eq!(

@@ -1201,7 +1201,7 @@ fn backfill_takes_only_the_linked_blocks_of_evicted_branches() {
     cluster.nodes[3].disk.wipe();
     cluster.start(3);
     serve_abandoned_blocks(&mut cluster, 3, &abandoned);
-    cluster.run_until(|cluster| cluster.get_status(3).is_whole);
+    cluster.run_until(|cluster| cluster.get_status(3).has_retained_history);
     assert_eq!(cluster.read_log(3), cluster.read_log(0));
 }
 

@@ -204,11 +204,12 @@ fn run_round(verifier: &dyn Verifier, round: &Round, quorum: usize, scope: Scope
         result.received_count += 1;
         let is_last = result.received_count == round.votes.len();
         let entropy = || hash_parts(&[&round.entropy, bytes]).0;
-        let job = match collector.has_job() {
-            true => collector.take_job(entropy()),
-            false => is_last
+        let job = if collector.has_job() {
+            collector.take_job(entropy())
+        } else {
+            is_last
                 .then(|| collector.take_late_job(entropy()))
-                .flatten(),
+                .flatten()
         };
         if let Some(job) = job {
             let progress = collector.complete(verifier.check_shares(job));

@@ -241,9 +241,10 @@ fn a_vote_without_an_identity_signature_never_counts<C: Curve>() {
         let mut result = RoundResult::default();
         for (signer, shares) in (0..).zip(&votes) {
             collector.add(signer, Arc::new(shares.clone()), false);
-            let job = match late_job_signer == Some(signer) {
-                true => collector.take_late_job(ENTROPY),
-                false => collector.take_job(ENTROPY),
+            let job = if late_job_signer == Some(signer) {
+                collector.take_late_job(ENTROPY)
+            } else {
+                collector.take_job(ENTROPY)
             };
             result.run_job(&validators.keys, &mut collector, job);
         }

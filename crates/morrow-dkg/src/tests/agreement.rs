@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::fixture::*;
 use crate::message::{Ballot, Body};
-use crate::{Message, MessageSet, Obstacle, Offense, Round, StepOptions, TranscriptError};
+use crate::{BlockingCondition, Message, MessageSet, Offense, Round, StepOptions, TranscriptError};
 
 fn skip_deadlines(round: Round) -> StepOptions {
     StepOptions {
@@ -43,7 +43,10 @@ fn dealer_that_shows_one_member_another_polynomial_is_named() {
     }
     let step = ceremony.members[2].step(&victim_message_set, &StepOptions::default());
     let expected = TranscriptError::MissingDealing(to_index(3));
-    assert_eq!(step.obstacle, Some(Obstacle::Transcript(expected)));
+    assert_eq!(
+        step.blocking_condition,
+        Some(BlockingCondition::Transcript(expected))
+    );
 
     merge_message_sets(&mut message_set, &victim_message_set);
     ceremony.run_round(&mut message_set, 0..3, 0);
@@ -120,7 +123,7 @@ fn withheld_signature_cannot_make_a_second_genesis() {
     message_set.insert(ceremony.sign(0, Body::Approval(second)));
     ceremony.run_round(&mut message_set, 1..4, 1);
     let step = ceremony.members[1].step(&message_set, &skip_deadlines(1));
-    assert_eq!(step.obstacle, Some(Obstacle::Locked(0)));
+    assert_eq!(step.blocking_condition, Some(BlockingCondition::Locked(0)));
 
     // A fresh proposal would leave out the dealing of this now proven cheater.
     message_set.insert(ceremony.deal_honestly(0));

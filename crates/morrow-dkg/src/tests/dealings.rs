@@ -11,7 +11,8 @@ use crate::key_exchange::EphemeralSecret;
 use crate::message::Body;
 use crate::transcript::Transcript;
 use crate::{
-    AuditError, DealingError, Message, Obstacle, Offense, Stage, StepOptions, TranscriptError,
+    AuditError, BlockingCondition, DealingError, Message, Offense, Stage, StepOptions,
+    TranscriptError,
 };
 
 /// Runs a ceremony of 4 in which member 3 publishes `create_dealing`, and returns its offense.
@@ -190,8 +191,8 @@ fn refuse_transcript(change: impl Fn(&mut Transcript)) -> TranscriptError {
     ceremony.run_round(&mut message_set, 1..4, 0);
     assert_eq!(count_messages(&message_set, "approval"), 0);
     let step = ceremony.members[1].step(&message_set, &StepOptions::default());
-    let Some(Obstacle::Transcript(error)) = step.obstacle else {
-        panic!("the obstacle is {:?}", step.obstacle);
+    let Some(BlockingCondition::Transcript(error)) = step.blocking_condition else {
+        panic!("the blocking condition is {:?}", step.blocking_condition);
     };
     assert_eq!(
         get_offense(&message_set, 0),

@@ -234,7 +234,8 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ApiTlsConfig, create_secret_file};
+    use crate::ApiTlsConfig;
+    use morrow_keys::create_secret_file;
 
     #[test]
     fn own_clients_are_the_local_ones_or_those_listed_with_the_own_member_id() {

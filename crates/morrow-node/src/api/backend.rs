@@ -49,9 +49,10 @@ impl Health for SnapshotCell {
         LogState {
             durable_height: snapshot.status.durable_height,
             is_ready: snapshot.is_ready(),
-            unavailable_gaps: match snapshot.status.has_all_available_blocks() {
-                true => snapshot.status.unavailable_gaps.clone(),
-                false => Vec::new(),
+            unavailable_gaps: if snapshot.status.has_all_available_blocks() {
+                snapshot.status.unavailable_gaps.clone()
+            } else {
+                Vec::new()
             },
         }
     }

@@ -30,9 +30,10 @@ pub async fn list_transfers(
     let query = ListingQuery {
         sender,
         range,
-        max_receipt_count: match request.is_count_only {
-            true => 0,
-            false => MAX_MESSAGE_ENTRIES,
+        max_receipt_count: if request.is_count_only {
+            0
+        } else {
+            MAX_MESSAGE_ENTRIES
         },
         full_page_bytes: FULL_MESSAGE_BYTES,
     };

@@ -47,7 +47,7 @@ use crate::Setup;
 use crate::descriptors::get_max_client_connections;
 use crate::driver::InputSender;
 use crate::metrics::Metrics;
-use crate::peer::{Roster, Wakeup};
+use crate::peer::{PeerRoster, Wakeup};
 use crate::snapshot::SnapshotCell;
 use crate::storage::Reader;
 use crate::threads::Supervisor;
@@ -67,7 +67,7 @@ struct Api {
     network: Network,
     /// The canonical encoding.
     genesis: Bytes,
-    roster: Arc<Roster>,
+    roster: Arc<PeerRoster>,
     own_sender: morrow_core::Sender,
     clients: Vec<Arc<Client>>,
     authenticator: Authenticator,
@@ -153,7 +153,11 @@ pub fn spawn_api(
 }
 
 /// Keeps the connection pool of `client`, which all clients share, within the descriptors that peers leave.
-async fn limit_connections(client: Arc<Client>, authenticator: Authenticator, roster: Arc<Roster>) {
+async fn limit_connections(
+    client: Arc<Client>,
+    authenticator: Authenticator,
+    roster: Arc<PeerRoster>,
+) {
     loop {
         let validator_count = roster.count_validators();
         (client.connections).set_pool_total(get_max_client_connections(validator_count));

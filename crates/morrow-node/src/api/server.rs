@@ -91,9 +91,10 @@ pub fn create_routes(service: impl Validator, backend: &Backend) -> Result<Route
 async fn report_health(health: Arc<dyn Health>, reporter: HealthReporter) {
     let mut reported_status = ServingStatus::Unknown;
     loop {
-        let status = match health.get_log_state().is_ready {
-            true => ServingStatus::Serving,
-            false => ServingStatus::NotServing,
+        let status = if health.get_log_state().is_ready {
+            ServingStatus::Serving
+        } else {
+            ServingStatus::NotServing
         };
         if std::mem::replace(&mut reported_status, status) != status {
             reporter.set_service_status("", status).await;

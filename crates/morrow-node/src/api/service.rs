@@ -82,9 +82,10 @@ impl Validator for Service {
             list_transfers(&self.0.blocks, request, self.0.network.id, index.0.into()).await?;
         let page = response.get_mut();
         page.signature = page.end.map(|end| {
-            let claim = match is_timestamp_only {
-                true => Claim::from_timestamp(range.start.height, page.start_timestamp_ms),
-                false => Claim::from_count(&sender, range.start..end.into(), page.transfer_count),
+            let claim = if is_timestamp_only {
+                Claim::from_timestamp(range.start.height, page.start_timestamp_ms)
+            } else {
+                Claim::from_count(&sender, range.start..end.into(), page.transfer_count)
             };
             self.0.create_signer().sign_claim(&claim)
         });

@@ -30,9 +30,10 @@ impl Reporter {
     /// Adds to the reason for not being ready how far behind the validator is, or which votes it lacks.
     pub fn describe_unreadiness(&self, snapshot: &Snapshot) -> Option<String> {
         let (reason, status) = (snapshot.describe_unready_reason()?, &snapshot.status);
-        let network_height = match status.is_network_height_known {
-            true => status.network_height.to_string(),
-            false => "unknown".to_owned(),
+        let network_height = if status.is_network_height_known {
+            status.network_height.to_string()
+        } else {
+            "unknown".to_owned()
         };
         let height = status.durable_height;
         let text =
@@ -58,7 +59,7 @@ impl Reporter {
                     "name": member.name,
                     "is_connected": self.registry.is_connected(index),
                     "is_in_service": snapshot.is_in_service(index),
-                    "has_twin": self.registry.has_twin(index),
+                    "has_twin": self.registry.has_duplicate_instance(index),
                 })
             });
         let network = Network {
@@ -135,7 +136,7 @@ impl Reporter {
     #[rustfmt::skip]
     fn get_gauges(&self, snapshot: &Snapshot) -> Vec<(&'static str, &'static str, f64)> {
         let status: &Status = &snapshot.status;
-        let twins = status.members.iter().filter(|id| self.registry.has_twin(**id));
+        let duplicate_instances = status.members.iter().filter(|id| self.registry.has_duplicate_instance(**id));
         let is_member = status.members.contains(&status.index);
         let activation_ms = status.packages.iter().map(|package| package.activation_ms).min();
         let unprepared_count = status.packages.iter().map(|package| package.unprepared.len()).min();
@@ -150,8 +151,8 @@ impl Reporter {
             ("validators_in_service", "Validators that are ready, have their blocks and get timely votes from each other, including this one.", snapshot.count_validators_in_service() as f64),
             ("disk_stalled", "1 if the disk does not complete a write or a read.", snapshot.is_disk_stalled().into()),
             ("sync_wait_seconds", "Time that the oldest unsynced write has waited.", snapshot.activity.sync_wait.as_secs_f64()),
-            ("twin", "1 if another process uses this validator's key.", status.has_twin.into()),
-            ("peer_twins", "Peers whose key two processes use.", twins.count() as f64),
+            ("twin", "1 if another process uses this validator's key.", status.has_duplicate_instance.into()),
+            ("peer_twins", "Peers whose key two processes use.", duplicate_instances.count() as f64),
             ("view", "The current view.", status.view.0 as f64),
             ("backoff_seconds", "What timeouts add because the machine is short of CPU time.", status.backoff_ms as f64 / 1000.0),
             ("upload_limit_bytes_per_second", "The data budget of all lanes together.", status.flow.upload_bytes_per_second as f64),

@@ -16,11 +16,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use morrow_crypto::{Digest, SigningKey};
 use morrow_dkg::{CardState, MemberSecret};
+use morrow_keys::{create_public_file, read_sealed_file};
 use morrow_types::read_text_file;
 
 use super::shares::{get_share_directory, list_share_directories, read_configuration};
 use super::{get_share_label, list_directory};
-use crate::{Config, create_public_file, read_sealed_file};
+use crate::Config;
 
 const CARD_DIRECTORY_NAME: &str = "cards";
 const USE_DIRECTORY_NAME: &str = "used-cards";
@@ -59,9 +60,10 @@ impl CardFile {
             path: get_card_path(config, &state, &key),
             state,
         });
-        match unused.get_use_path(config).exists() {
-            true => Ok(()),
-            false => unused.record_use(config, &bound),
+        if unused.get_use_path(config).exists() {
+            Ok(())
+        } else {
+            unused.record_use(config, &bound)
         }
     }
 

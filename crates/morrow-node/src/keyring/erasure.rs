@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use morrow_crypto::SigningKey;
 use morrow_dkg::{CardState, ShareStatus};
+use morrow_keys::ValidatorKeys;
 use morrow_types::{Configuration, EpochMember, MemberId};
 use rustix::fs::{Access, access};
 
@@ -24,7 +25,7 @@ use super::shares::{
 use super::{
     MemberKeys, StoredIdentity, StoredShare, get_key_directory, list_directory, process_all,
 };
-use crate::{Config, ValidatorKeys, read_secret_file};
+use crate::{Config, read_secret_file};
 
 /// Marks a share's directory whose erasure has begun.
 const RETIRED_EXTENSION: &str = "retired";
@@ -287,9 +288,10 @@ fn erase_later_shares(
             }
             (None, epoch) => epoch <= Some(current.change.epoch) && is_abandoned(&directory),
         };
-        match is_retired {
-            true => mark_retired(&directory),
-            false => Ok(()),
+        if is_retired {
+            mark_retired(&directory)
+        } else {
+            Ok(())
         }
     })
 }
@@ -314,9 +316,10 @@ fn delete_secret(path: &Path) -> Result<()> {
     let delete = || {
         // A link's target holds the secret.
         let target = fs::canonicalize(path)?;
-        match target.is_file() {
-            true => fs::remove_file(&target)?,
-            false => fs::remove_dir_all(&target)?,
+        if target.is_file() {
+            fs::remove_file(&target)?
+        } else {
+            fs::remove_dir_all(&target)?
         }
         File::open(target.with_file_name(""))?.sync_all()?;
         tracing::info!(path = %path.display(), "erased a retired secret");
@@ -371,7 +374,7 @@ mod tests {
         ]
         .map(|(name, text)| {
             let path = directory.path().join(name);
-            crate::create_secret_file(&path, text).unwrap();
+            morrow_keys::create_secret_file(&path, text).unwrap();
             File::open(&path)
                 .unwrap()
                 .set_modified(std::time::UNIX_EPOCH)

@@ -9,12 +9,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use morrow_crypto::SigningKey;
+use morrow_keys::{create_sealed_file, decode_secret, read_sealed_file};
 use morrow_types::MemberId;
 use zeroize::Zeroizing;
 
 use super::get_key_directory;
-use crate::keys::decode_secret;
-use crate::{Config, create_sealed_file, read_sealed_file};
+use crate::Config;
 
 const FILE_NAME: &str = "retained-identity.key";
 const SEALING_LABEL: &str = "identity";

@@ -5,10 +5,11 @@
 
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
+use morrow_keys::create_public_file;
 
 use super::shares::{list_share_directories, read_configuration};
 use super::{MemberKeys, get_key_directory, list_directory};
-use crate::{Config, create_public_file};
+use crate::Config;
 
 /// Followed by the network id, it names an empty file.
 const NETWORK_FILE_PREFIX: &str = "network-";
@@ -40,9 +41,10 @@ impl MemberKeys {
         let path = config
             .key_file
             .with_file_name(format!("{NETWORK_FILE_PREFIX}{network}"));
-        match path.exists() {
-            true => Ok(()),
-            false => create_public_file(&path, []),
+        if path.exists() {
+            Ok(())
+        } else {
+            create_public_file(&path, [])
         }
     }
 }

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey, hash_parts};
+use morrow_keys::{GENESIS_SHARE_LABEL, ValidatorKeys, create_public_file};
 use morrow_storage::create_directory;
 use morrow_types::{Configuration, MemberId, read_text_file};
 
 use super::cards::list_unfinished_cards;
 use super::{StoredIdentity, list_directory, process_all};
-use crate::keys::GENESIS_SHARE_LABEL;
-use crate::{Config, ValidatorKeys, create_public_file, read_secret_file};
+use crate::{Config, read_secret_file};
 
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 const CONFIGURATION_FILE_NAME: &str = "configuration.json";
@@ -83,9 +83,10 @@ impl StoredShare {
     /// Fails unless a restart would load this share. It always unseals the key file, because the
     /// wrapping key can be lost while the file stays the same.
     pub(super) fn check_file(&self, config: &Config) -> Result<()> {
-        let configuration = match self.path == config.key_file {
-            true => self.configuration.clone(),
-            false => require_configuration(&self.path.with_file_name(""))?,
+        let configuration = if self.path == config.key_file {
+            self.configuration.clone()
+        } else {
+            require_configuration(&self.path.with_file_name(""))?
         };
         let keys = ValidatorKeys::load(&self.path, config.sealing.as_ref())?;
         let stored = Self::new(self.path.clone(), configuration, keys);

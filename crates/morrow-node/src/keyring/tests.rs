@@ -4,11 +4,12 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 
 use morrow_crypto::SigningKey;
 use morrow_dkg::{CardState, MemberSecret};
+use morrow_keys::{SealingConfig, ValidatorKeys, create_secret_file};
 use morrow_types::Parameters;
 use tempfile::TempDir;
 
 use super::*;
-use crate::{NetworkLayout, SealingConfig, ValidatorKeys, create_secret_file};
+use crate::NetworkLayout;
 
 /// The key directory of member 0. Each seed selects one sharing and one set of identity keys.
 struct KeyDirectory {
@@ -192,7 +193,7 @@ fn share_is_reported_between_the_handover_and_its_erasure() {
     assert!(!keyring.has_retired_keys());
     keyring.roster.set_table(Arc::new(morrow_core::PeerTable {
         configuration: Arc::new(current.clone()),
-        guests: Vec::new(),
+        non_member_peers: Vec::new(),
     }));
     assert!(keyring.has_retired_keys());
     keyring.erase_retired_keys(&current);
@@ -203,15 +204,14 @@ fn share_is_reported_between_the_handover_and_its_erasure() {
 fn shares_and_cards_of_another_network_are_not_erased() {
     for has_share in [true, false] {
         let directory = KeyDirectory::create();
-        let path = match has_share {
-            true => directory.save_share(1).1,
-            false => {
-                MemberKeys::reserve_directory(&directory.config, directory.genesis.to_network().id)
-                    .unwrap();
-                directory
-                    .save_card(BOUND_STATE, &deal_keys(1).1.identity)
-                    .path
-            }
+        let path = if has_share {
+            directory.save_share(1).1
+        } else {
+            MemberKeys::reserve_directory(&directory.config, directory.genesis.to_network().id)
+                .unwrap();
+            directory
+                .save_card(BOUND_STATE, &deal_keys(1).1.identity)
+                .path
         };
         let (mut config, (genesis, keys)) = (directory.config.clone(), deal_keys(9));
         config.key_file.set_file_name("other.key");
@@ -277,9 +277,10 @@ fn share_that_is_linked_with_key_file_is_erased_only_once_it_is_retired() {
 fn copy_of_a_card_that_release_0_3_used_is_erased_before_and_after_the_cancellation() {
     for is_finished in [false, true] {
         let (directory, identity) = (KeyDirectory::create(), deal_keys(0).1.identity);
-        let state = match is_finished {
-            true => CardState::Finished(directory.save_share(1).0.into()),
-            false => BOUND_STATE,
+        let state = if is_finished {
+            CardState::Finished(directory.save_share(1).0.into())
+        } else {
+            BOUND_STATE
         };
         directory.save_card(state, &identity);
         let mut current = Configuration::from_genesis(&directory.genesis);

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use morrow_api::ClientCredentials;
+use morrow_keys::{create_public_file, create_secret_file};
 use morrow_types::MemberId;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -13,7 +14,6 @@ use zeroize::Zeroizing;
 
 use super::{Host, get_validator_directory};
 use crate::config::ApiTlsConfig;
-use crate::{create_public_file, create_secret_file};
 
 pub const CLIENT_DIRECTORY: &str = "client";
 

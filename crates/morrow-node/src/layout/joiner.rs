@@ -4,11 +4,11 @@ use std::path::Path;
 
 use anyhow::Result;
 use morrow_api::Node;
+use morrow_keys::create_public_file;
 use morrow_storage::create_directory;
 use morrow_types::MemberId;
 
 use super::{CONFIG_FILE_NAME, Host, NetworkLayout, credentials, get_validator_directory};
-use crate::create_public_file;
 
 /// Writes the configuration of `member`, with no peer addresses, and with a `host` its TLS
 /// credentials. Returns its entry for the node list, and its peer address.

@@ -18,14 +18,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_api::{NODES_FILE_NAME, Node, NodeList};
+use morrow_keys::{GENESIS_SHARE_LABEL, ValidatorKeys, create_public_file};
 use morrow_storage::create_directory;
 use morrow_types::{Genesis, ValidatorIndex};
 
 pub use self::hosts::{Host, read_hosts_file};
 pub use self::joiner::write_development_joiner;
 use crate::config::{ApiConfig, Config, HttpConfig, Limits, PeerConfig};
-use crate::keys::GENESIS_SHARE_LABEL;
-use crate::{ValidatorKeys, create_public_file, storage};
+use crate::storage;
 
 /// The name of the genesis file in a network directory.
 pub const GENESIS_FILE_NAME: &str = "genesis.json";

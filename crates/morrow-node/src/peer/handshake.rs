@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use self::departure::DepartureNotices;
-use super::roster::{Admission, Roster};
+use super::roster::{Admission, PeerRoster};
 use super::tls::{IdentityHint, create_configs, decode_identity};
 use crate::Setup;
 use crate::driver::InputSender;
@@ -51,12 +51,12 @@ pub struct Handshaker {
     pub(super) versions: RangeInclusive<u32>,
     network_id: Digest,
     incarnation: u64,
-    pub(super) roster: Arc<Roster>,
+    pub(super) roster: Arc<PeerRoster>,
     pub(super) departures: Option<DepartureNotices>,
 }
 
 impl Handshaker {
-    pub fn new(network_id: Digest, roster: Arc<Roster>) -> Self {
+    pub fn new(network_id: Digest, roster: Arc<PeerRoster>) -> Self {
         Self {
             index: roster.get_member(),
             versions: WIRE_FORMAT_VERSION..=WIRE_FORMAT_VERSION,
@@ -151,9 +151,10 @@ impl Handshaker {
         let mut stream = result.map_err(describe_tls_error)?.into();
         let (peer, admission) = self.identify_peer(&stream)?;
         let hello = read_hello(&mut stream).await?;
-        let channel = match hello.is_bulk {
-            true => Channel::Bulk,
-            false => Channel::Control,
+        let channel = if hello.is_bulk {
+            Channel::Bulk
+        } else {
+            Channel::Control
         };
         // Sent before the check, so that the dialer can also report a mismatch.
         self.write_hello(&mut stream, channel).await?;

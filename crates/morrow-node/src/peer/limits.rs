@@ -35,7 +35,7 @@ pub struct MeshLimits {
     /// The frames that await one peer.
     pub queue_bytes: usize,
     /// One peer's bytes plus [`MESSAGE_COST`] for each message. Above it, the peer is not read.
-    /// Requested batches, blocks and tombstones do not count.
+    /// Requested batches, blocks and sender summaries do not count.
     pub cost_per_second: usize,
     /// What a peer may send at once, beyond one second of its rate.
     extra_burst_cost: usize,

@@ -35,5 +35,5 @@ pub use handle::{Destination, MeshHandle};
 pub use handshake::Handshaker;
 pub use mesh::Mesh;
 pub use registry::Registry;
-pub use roster::Roster;
+pub use roster::PeerRoster;
 pub use wakeup::Wakeup;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use morrow_core::TWIN_REPORT_PERIOD;
+use morrow_core::DUPLICATE_INSTANCE_REPORT_PERIOD;
 use morrow_crypto::PublicKey;
 use morrow_types::{Channel, MemberId};
 use tokio::sync::watch;
@@ -28,8 +28,8 @@ struct PeerState {
     identity: Option<PublicKey>,
     incarnation: Option<u64>,
     previous_incarnation: Option<u64>,
-    twin_seen_at: Option<Instant>,
-    is_twin_logged: bool,
+    duplicate_instance_seen_at: Option<Instant>,
+    is_duplicate_instance_logged: bool,
 }
 
 pub struct Registry {
@@ -52,7 +52,7 @@ impl Registry {
         }
     }
 
-    /// Call before [`Self::register`]. Rival joiners have one id and two keys, so they are no twins.
+    /// Call before [`Self::register`]. Rival joiners have one id and two keys, so they are no duplicate instances.
     pub fn record_identity(&self, peer: MemberId, identity: PublicKey) {
         self.peers[peer.as_usize()].send_if_modified(|state| {
             if state.identity.replace(identity) != Some(identity) {
@@ -108,9 +108,11 @@ impl Registry {
     }
 
     /// Returns whether two processes were recently seen with the key of `peer`.
-    pub fn has_twin(&self, peer: MemberId) -> bool {
-        (self.peers[peer.as_usize()].borrow().twin_seen_at)
-            .is_some_and(|time| time.elapsed() < TWIN_REPORT_PERIOD)
+    pub fn has_duplicate_instance(&self, peer: MemberId) -> bool {
+        (self.peers[peer.as_usize()]
+            .borrow()
+            .duplicate_instance_seen_at)
+            .is_some_and(|time| time.elapsed() < DUPLICATE_INSTANCE_REPORT_PERIOD)
     }
 
     /// Waits until a channel to `peer` is closed.
@@ -151,8 +153,8 @@ impl PeerState {
         }
         let has_returned = self.previous_incarnation == Some(incarnation);
         self.previous_incarnation = self.incarnation.replace(incarnation);
-        self.twin_seen_at = has_returned.then(Instant::now);
-        has_returned && !std::mem::replace(&mut self.is_twin_logged, true)
+        self.duplicate_instance_seen_at = has_returned.then(Instant::now);
+        has_returned && !std::mem::replace(&mut self.is_duplicate_instance_logged, true)
     }
 }
 
@@ -172,7 +174,7 @@ mod tests {
     const PEER: MemberId = MemberId(1);
 
     #[test]
-    fn processes_with_different_keys_are_no_twins() {
+    fn processes_with_different_keys_are_no_duplicate_instances() {
         let registry = Registry::new(2);
         for number in [1, 2, 1] {
             registry.record_identity(PEER, PublicKey([number; 32]));
@@ -180,7 +182,7 @@ mod tests {
                 .register(PEER, Channel::Control, number.into(), true)
                 .unwrap();
         }
-        assert!(!registry.has_twin(PEER));
+        assert!(!registry.has_duplicate_instance(PEER));
     }
 
     #[test]
@@ -201,15 +203,16 @@ mod tests {
     }
 
     #[test]
-    fn restart_replaces_the_connection_and_only_a_return_is_a_twin() {
+    fn restart_replaces_the_connection_and_only_a_return_is_a_duplicate_instance() {
         let registry = Registry::new(2);
         let _first = registry.register(PEER, Channel::Control, 1, true).unwrap();
         let _second = registry.register(PEER, Channel::Control, 2, false).unwrap();
-        assert!(!registry.has_twin(PEER));
+        assert!(!registry.has_duplicate_instance(PEER));
         let _third = registry.register(PEER, Channel::Control, 1, false).unwrap();
-        assert!(registry.has_twin(PEER));
-        registry.peers[1]
-            .send_modify(|state| *state.twin_seen_at.as_mut().unwrap() -= TWIN_REPORT_PERIOD);
-        assert!(!registry.has_twin(PEER));
+        assert!(registry.has_duplicate_instance(PEER));
+        registry.peers[1].send_modify(|state| {
+            *state.duplicate_instance_seen_at.as_mut().unwrap() -= DUPLICATE_INSTANCE_REPORT_PERIOD
+        });
+        assert!(!registry.has_duplicate_instance(PEER));
     }
 }

@@ -23,7 +23,7 @@ enum Request {
         height: Height,
         position: u32,
     },
-    Tombstones,
+    SenderSummaries,
     Snapshot,
 }
 
@@ -49,7 +49,7 @@ impl OpenRequests {
             Message::GetBatch(id) => Request::Batch(id),
             Message::GetAncestors { view, .. } => Request::Ancestors(view),
             Message::GetBlock { height, position } => Request::Chunk { height, position },
-            Message::GetTombstones(_) => Request::Tombstones,
+            Message::GetSenderSummaries(_) => Request::SenderSummaries,
             Message::GetReports => Request::Snapshot,
             _ => return,
         };
@@ -73,7 +73,7 @@ impl OpenRequests {
                 let (height, position) = (chunk.certified.header.height, chunk.first_position);
                 (Request::Chunk { height, position }, 0)
             }
-            Message::Tombstones(_) => (Request::Tombstones, 0),
+            Message::SenderSummaries(_) => (Request::SenderSummaries, 0),
             // The peer can cause this request, by skipping a message number.
             Message::ReportSnapshot(_) => (Request::Snapshot, 1),
             _ => return 1,

@@ -67,9 +67,9 @@ impl State {
     /// The current epoch has the last word on whose an identity is.
     fn update_grants(&mut self) {
         let current = &self.table.configuration.change;
-        let guests =
-            (self.table.guests.iter()).map(|&(member, identity)| Sender { member, identity });
-        let verified = guests.chain(current.members.iter().map(Sender::from));
+        let non_member_peers = (self.table.non_member_peers.iter())
+            .map(|&(member, identity)| Sender { member, identity });
+        let verified = non_member_peers.chain(current.members.iter().map(Sender::from));
         let assigned_ids = BTreeSet::from_iter(verified.clone().map(|peer| peer.member));
         let local = (self.local_configurations.iter())
             .filter(|local| local.change.epoch > current.epoch)
@@ -111,12 +111,12 @@ impl State {
         grants.filter(|grant| Arc::weak_count(grant) > 0).count() + 1 < threshold.get_quorum()
     }
 
-    /// Returns whether `member` is a joiner, and a later guest than `identity` is connected under that id.
+    /// Returns whether `member` is a joiner, and a later non-member peer than `identity` is connected under that id.
     fn has_preferred_rival(&self, member: MemberId, identity: &PublicKey) -> bool {
-        let guests = self.table.guests.iter().rev();
-        let mut rivals = guests
-            .take_while(|guest| guest.1 != *identity)
-            .filter(|guest| guest.0 == member);
+        let non_member_peers = self.table.non_member_peers.iter().rev();
+        let mut rivals = non_member_peers
+            .take_while(|non_member| non_member.1 != *identity)
+            .filter(|non_member| non_member.0 == member);
         self.table
             .configuration
             .change
@@ -142,7 +142,7 @@ impl State {
             (self.local_configurations.iter()).map(|local| local.change.members.len());
         let table = &self.table;
         let ids = (table.configuration.change.iter_member_ids())
-            .chain(table.guests.iter().map(|guest| guest.0));
+            .chain(table.non_member_peers.iter().map(|non_member| non_member.0));
         local_counts.fold(BTreeSet::from_iter(ids).len(), usize::max)
     }
 
@@ -151,14 +151,14 @@ impl State {
     }
 }
 
-pub struct Roster {
+pub struct PeerRoster {
     member: MemberId,
     state: watch::Sender<State>,
     /// By member id, how often in a row that peer has refused this validator.
     refusal_counts: Vec<AtomicUsize>,
 }
 
-impl Roster {
+impl PeerRoster {
     /// Admits the members of `configuration`. `own_identities` must not be empty.
     pub fn new(
         configuration: Arc<Configuration>,
@@ -167,7 +167,7 @@ impl Roster {
     ) -> Self {
         let table = Arc::new(PeerTable {
             configuration,
-            guests: Vec::new(),
+            non_member_peers: Vec::new(),
         });
         let mut state = State {
             table,
@@ -347,13 +347,13 @@ mod tests {
 
     /// Returns member 0's roster, the identities of genesis, and a local configuration in which
     /// member 3 has another identity.
-    fn create_roster() -> (Roster, Vec<PublicKey>, Arc<Configuration>) {
+    fn create_roster() -> (PeerRoster, Vec<PublicKey>, Arc<Configuration>) {
         let (genesis, keys) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
         let current = Configuration::from_genesis(&genesis);
         let mut local = current.clone();
         local.change = current.create_change();
         local.change.members[3].identity = SigningKey::from_seed([9; 32]).public_key();
-        let roster = Roster::new(
+        let roster = PeerRoster::new(
             Arc::new(current),
             MemberId(0),
             keys.identities[..1].to_vec(),
@@ -380,7 +380,7 @@ mod tests {
             [4, 5].map(|seed| SigningKey::from_seed([seed; 32]).public_key());
         roster.set_table(Arc::new(PeerTable {
             configuration: roster.get_configuration(),
-            guests: vec![(MemberId(4), abandoned), (MemberId(4), preferred)],
+            non_member_peers: vec![(MemberId(4), abandoned), (MemberId(4), preferred)],
         }));
         let [_first, second] =
             [abandoned, preferred].map(|key| roster.admit_identity(&key).unwrap());
@@ -410,10 +410,10 @@ mod tests {
             .change
             .parameters
             .delay_bound_ms = 3_000;
-        let guests = vec![(MemberId(4), SigningKey::from_seed([4; 32]).public_key())];
+        let non_member_peers = vec![(MemberId(4), SigningKey::from_seed([4; 32]).public_key())];
         roster.set_table(Arc::new(PeerTable {
             configuration,
-            guests,
+            non_member_peers,
         }));
         assert_eq!(
             (roster.get_delay_bound(), roster.count_validators()),
@@ -431,7 +431,7 @@ mod tests {
         assert!(admission.is_revoked());
         roster.set_table(Arc::new(PeerTable {
             configuration,
-            guests: Vec::new(),
+            non_member_peers: Vec::new(),
         }));
         assert!(!admission.is_revoked());
     }

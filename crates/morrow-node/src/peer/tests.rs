@@ -28,7 +28,7 @@ struct TestNetwork {
 
 /// The mesh of one channel of validator 0.
 struct Endpoint {
-    roster: Arc<Roster>,
+    roster: Arc<PeerRoster>,
     address: String,
     mesh: Mesh,
     other_mesh: Mesh,
@@ -38,7 +38,7 @@ struct Endpoint {
 impl Handshaker {
     pub(super) fn from_genesis(genesis: &Genesis, index: MemberId, identity: &SigningKey) -> Self {
         let configuration = Arc::new(Configuration::from_genesis(genesis));
-        let roster = Roster::new(configuration, index, vec![identity.clone()]);
+        let roster = PeerRoster::new(configuration, index, vec![identity.clone()]);
         Self::new(genesis.to_network().id, Arc::new(roster))
     }
 
@@ -420,7 +420,7 @@ async fn removed_member_is_disconnected_unheard_and_then_refused() {
     configuration.change.members.remove(1);
     endpoint.roster.set_table(Arc::new(PeerTable {
         configuration: Arc::new(configuration),
-        guests: Vec::new(),
+        non_member_peers: Vec::new(),
     }));
     spawn_writer(connection, frame.to_vec());
     let deadline = Instant::now() + TIMEOUT;

@@ -6,20 +6,20 @@ use morrow_client::SenderHistory;
 use morrow_types::{BranchPosition, Height, LogHeader, RecoveryHistory};
 
 use super::source::LogSource;
-use crate::Record;
-use crate::record::{TransactionError, UnconfirmedCursor, find_branch_end};
+use crate::StateFile;
+use crate::state_file::{TransactionError, UnconfirmedCursor, find_branch_end};
 
-/// Fails unless the log still has the last block and the last transfer that `record` has read.
-pub async fn check_continuity(client: &impl LogSource, record: &Record) -> Result<()> {
-    Ok(compare_with_log(client, record).await??)
+/// Fails unless the log still has the last block and the last transfer that `state_file` has read.
+pub async fn check_continuity(client: &impl LogSource, state_file: &StateFile) -> Result<()> {
+    Ok(compare_with_log(client, state_file).await??)
 }
 
-/// The inner error means that `record` may lack payments, but nothing suggests that its own are lost.
+/// The inner error means that `state_file` may lack payments, but nothing suggests that its own are lost.
 async fn compare_with_log(
     client: &impl LogSource,
-    record: &Record,
+    state_file: &StateFile,
 ) -> Result<Result<(), UnconfirmedCursor>> {
-    let cursor = record.execute(|it| Ok(it.get_cursor().clone())).await?;
+    let cursor = state_file.execute(|it| Ok(it.get_cursor().clone())).await?;
     let (next_height, anchors) = (cursor.next_height, &cursor.anchors);
     let read_height = next_height.minus(1).max(anchors.last_transfer_height);
     if read_height == Height(0) {
@@ -28,7 +28,7 @@ async fn compare_with_log(
     let latest = client.fetch_latest_header().await;
     let latest = latest.context("no validator could be reached")?;
     // While the log is shorter than the record, only its latest header shows the loss.
-    record.check_headers(vec![latest]).await?;
+    state_file.check_headers(vec![latest]).await?;
     let mut recoveries = fetch_recoveries(client, &latest).await?;
     let imported_heights = anchors.imported_blocks.keys().map(|it| it.0);
     if (imported_heights.chain([read_height])).any(|it| recoveries.is_branch_evicted(it)) {
@@ -46,14 +46,14 @@ async fn compare_with_log(
         }
         if !compare_block(
             client,
-            record,
+            state_file,
             height,
             (!is_optional).then_some(&recoveries),
         )
         .await?
         {
             match client.check_block_timestamp(height, timestamp_ms).await {
-                Ok(SenderHistory::Contradicted) => record.report_lost_blocks().await?,
+                Ok(SenderHistory::Contradicted) => state_file.report_lost_blocks().await?,
                 Ok(SenderHistory::Unavailable) => ensure!(is_optional, UnconfirmedCursor(height)),
                 Ok(SenderHistory::Confirmed) => {}
                 Err(_) if is_optional => {
@@ -64,7 +64,7 @@ async fn compare_with_log(
             }
         }
         // From now on, a loss of this block is also one of the last transfer.
-        let removal = record.execute(move |tables| {
+        let removal = state_file.execute(move |tables| {
             let blocks = &mut tables.get_cursor().anchors.imported_blocks;
             Ok(blocks.remove(&(height, timestamp_ms)))
         });
@@ -73,7 +73,7 @@ async fn compare_with_log(
     let compare_block = |height| {
         compare_block(
             client,
-            record,
+            state_file,
             height,
             (height > branch_end).then_some(&recoveries),
         )
@@ -94,7 +94,8 @@ async fn compare_with_log(
         return Ok(Ok(()));
     }
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
-    let history = client.check_sender_history(record.get_sender(), transfer_height, idle_heights);
+    let history =
+        client.check_sender_history(state_file.get_sender(), transfer_height, idle_heights);
     let error = UnconfirmedCursor(next_height.minus(1));
     let cursor_height = timestamp_height.filter(|it| (read_height..=branch_end).contains(it));
     let compare_cursor_timestamp = || async move {
@@ -108,7 +109,7 @@ async fn compare_with_log(
         }
     };
     match history.await? {
-        SenderHistory::Contradicted => record.report_lost_blocks().await.map(Ok),
+        SenderHistory::Contradicted => state_file.report_lost_blocks().await.map(Ok),
         // After a recovery below it, the transfer at that height may be another one.
         _ if transfer_height > Some(branch_end) => bail!(error),
         // The same holds after a loss that no block certifies.
@@ -121,7 +122,7 @@ async fn compare_with_log(
                 timestamp_ms => client.check_block_timestamp(height, timestamp_ms).await?,
             };
             match history {
-                SenderHistory::Contradicted => record.report_lost_blocks().await?,
+                SenderHistory::Contradicted => state_file.report_lost_blocks().await?,
                 SenderHistory::Confirmed => {}
                 // The loss of the cursor's block may include the transfer.
                 SenderHistory::Unavailable => ensure!(
@@ -139,14 +140,14 @@ async fn compare_with_log(
     }
 }
 
-/// Records the branch of the block with `header`, up to which `record` has read the log.
+/// Records the branch of the block with `header`, up to which `state_file` has read the log.
 pub async fn record_branch(
     client: &impl LogSource,
-    record: &Record,
+    state_file: &StateFile,
     header: &LogHeader,
 ) -> Result<()> {
     let (header, recoveries) = (*header, fetch_recoveries(client, header).await?);
-    let update = record.execute(move |tables| {
+    let update = state_file.execute(move |tables| {
         tables.get_cursor().anchors.set_branch(&header, recoveries);
         Ok(())
     });
@@ -159,8 +160,8 @@ async fn fetch_recoveries(client: &impl LogSource, header: &LogHeader) -> Result
 }
 
 /// Like [`check_continuity`], but accepts a record that may only lack payments.
-pub async fn search_for_lost_blocks(client: &impl LogSource, record: &Record) -> Result<()> {
-    compare_with_log(client, record).await.map(drop)
+pub async fn search_for_lost_blocks(client: &impl LogSource, state_file: &StateFile) -> Result<()> {
+    compare_with_log(client, state_file).await.map(drop)
 }
 
 /// Returns whether `error` shows that the record must not be used until the user acts.
@@ -173,12 +174,12 @@ pub fn is_refusal(error: &anyhow::Error) -> bool {
 /// its branch is also compared with any `recoveries`.
 async fn compare_block(
     client: &impl LogSource,
-    record: &Record,
+    state_file: &StateFile,
     height: Height,
     recoveries: Option<&RecoveryHistory>,
 ) -> Result<bool> {
     if let Some(header) = client.fetch_header(height).await {
-        record.check_headers(vec![header]).await?;
+        state_file.check_headers(vec![header]).await?;
         if let Some(latest) = recoveries {
             let position = BranchPosition {
                 height,
@@ -190,7 +191,7 @@ async fn compare_block(
                 UnconfirmedCursor(height)
             );
             if latest.excludes_block(&position) {
-                record.report_lost_blocks().await?;
+                state_file.report_lost_blocks().await?;
             }
         }
         return Ok(true);

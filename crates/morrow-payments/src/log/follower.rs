@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::continuity::{check_continuity, is_refusal};
 use super::pruning::check_pruned;
 use super::{Failure, Head, MAX_UNCHECKED_GAP, Progress};
-use crate::Record;
+use crate::StateFile;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The same after a failure that only the user can end.
@@ -45,7 +45,7 @@ struct Page {
 
 pub struct LogFollower {
     client: Client,
-    record: Record,
+    state_file: StateFile,
     stores_receipts: bool,
     progress: watch::Sender<Progress>,
     lister: TransferLister,
@@ -65,14 +65,14 @@ pub struct LogFollower {
 impl LogFollower {
     pub fn new(
         client: Client,
-        record: Record,
+        state_file: StateFile,
         stores_receipts: bool,
         progress: watch::Sender<Progress>,
     ) -> Self {
         Self {
-            lister: TransferLister::new(client.clone(), record.get_sender()),
+            lister: TransferLister::new(client.clone(), state_file.get_sender()),
             client,
-            record,
+            state_file,
             stores_receipts,
             progress,
             next: None,
@@ -112,7 +112,7 @@ impl LogFollower {
     async fn read_next_page(&mut self) -> Result<()> {
         let start = match self.next {
             Some(position) => position,
-            None => read_cursor(&self.record).await?,
+            None => read_cursor(&self.state_file).await?,
         };
         // The first payment needs the latest block, and must not wait for the next one.
         let waits_for_block = self.next.is_some();
@@ -167,14 +167,14 @@ impl LogFollower {
         });
         let mut deadline = Instant::now() + DOWNLOAD_DURATION;
         // A listing can wait long for a silent node, so it must not interrupt the download.
-        let probe = wait_for_listing(self.client.clone(), self.record.clone());
+        let probe = wait_for_listing(self.client.clone(), self.state_file.clone());
         let mut probe = AbortOnDropHandle::new(tokio::spawn(probe));
         let (mut first_height, mut uncommitted_header) = (height, None);
         loop {
             // A block may take any time, so only another way forward discards a partial one.
             let result = tokio::select! {
                 result = blocks.next_block() => result,
-                result = wait_until_cursor_passes(&self.record, first_height) => {
+                result = wait_until_cursor_passes(&self.state_file, first_height) => {
                     self.next = None;
                     return result;
                 }
@@ -199,7 +199,7 @@ impl LogFollower {
             };
             let (header, receipts) = (
                 *block.get_header(),
-                block.list_receipts(&self.record.get_sender()),
+                block.list_receipts(&self.state_file.get_sender()),
             );
             let is_last = header.height >= latest.height;
             height = header.height.plus(1);
@@ -257,12 +257,12 @@ impl LogFollower {
         self.needs_branch |= !is_continued;
         match header {
             _ if is_continued => {}
-            _ if end > start => check_continuity(&self.client, &self.record).await?,
-            Some(header) => self.record.check_headers(vec![header]).await?,
+            _ if end > start => check_continuity(&self.client, &self.state_file).await?,
+            Some(header) => self.state_file.check_headers(vec![header]).await?,
             // The log may have become shorter than the cursor, which the latest header shows.
             None => drop(self.fetch_latest_height().await?),
         }
-        let commit = self.record.execute(move |tables| {
+        let commit = self.state_file.execute(move |tables| {
             for receipt in &receipts {
                 tables.settle_logged_transfer(receipt, stores_receipts)?;
             }
@@ -277,9 +277,12 @@ impl LogFollower {
             {
                 tables.get_cursor().anchors.set_branch(&header, recoveries);
             }
-            Ok((tables.get_cursor().next_height, tables.find_obstacle()?))
+            Ok((
+                tables.get_cursor().next_height,
+                tables.find_blocking_condition()?,
+            ))
         });
-        let (next_height, obstacle) = commit.await?;
+        let (next_height, blocking_condition) = commit.await?;
         // An outdated branch can only cause a refusal, so a failure to fetch it stops no payment.
         self.needs_branch &= branch_header.is_none();
         // The checks of this page must not use up the lifetime of its height.
@@ -290,9 +293,10 @@ impl LogFollower {
             self.advanced_at = Some(Instant::now());
         }
         // Another process may have moved the cursor.
-        self.next = Some(match next_height == end.height {
-            true => end,
-            false => LogPosition::from_height(next_height),
+        self.next = Some(if next_height == end.height {
+            end
+        } else {
+            LogPosition::from_height(next_height)
         });
         match header.filter(|header| header.height < next_height) {
             Some(header) if head.is_some_and(|it| it.header.height >= header.height) => {}
@@ -303,12 +307,14 @@ impl LogFollower {
                     is_new,
                 });
                 self.logged_at = received_at;
-                self.record.has_reached_head.store(true, Ordering::Relaxed);
+                self.state_file
+                    .has_reached_head
+                    .store(true, Ordering::Relaxed);
             }
             _ => self.log_progress(next_height),
         }
-        let failure = obstacle.map(|obstacle| Failure {
-            message: obstacle.to_string().into(),
+        let failure = blocking_condition.map(|blocking_condition| Failure {
+            message: blocking_condition.to_string().into(),
             needs_user: true,
         });
         self.progress.send_replace(Progress {
@@ -356,7 +362,7 @@ impl LogFollower {
     async fn fetch_latest_header(&mut self) -> Result<LogHeader> {
         let header = self.client.fetch_latest_header().await;
         let header = header.context("no validator could be reached")?;
-        self.record.check_headers(vec![header]).await?;
+        self.state_file.check_headers(vec![header]).await?;
         self.latest_height = Some((header.height, Instant::now()));
         Ok(header)
     }
@@ -370,13 +376,13 @@ impl LogFollower {
 }
 
 /// Returns a lister that has confirmed a page from the cursor on.
-async fn wait_for_listing(client: Client, record: Record) -> Result<TransferLister> {
-    let mut lister = TransferLister::new(client, record.get_sender());
+async fn wait_for_listing(client: Client, state_file: StateFile) -> Result<TransferLister> {
+    let mut lister = TransferLister::new(client, state_file.get_sender());
     loop {
         // After the pause, blocks follow this position even if the cursor keeps up with the log.
-        let start = read_cursor(&record).await?;
+        let start = read_cursor(&state_file).await?;
         sleep(DOWNLOAD_DURATION).await;
-        let cursor = read_cursor(&record).await?;
+        let cursor = read_cursor(&state_file).await?;
         let start = start.max(LogPosition::from_height(cursor.height.minus(1)));
         if (lister.list_page(start, false).await).is_ok_and(|page| page.end > start) {
             return Ok(lister);
@@ -385,17 +391,17 @@ async fn wait_for_listing(client: Client, record: Record) -> Result<TransferList
 }
 
 /// Returns once another process has moved the cursor past `height`.
-async fn wait_until_cursor_passes(record: &Record, height: Height) -> Result<()> {
+async fn wait_until_cursor_passes(state_file: &StateFile, height: Height) -> Result<()> {
     loop {
         sleep(DOWNLOAD_DURATION).await;
-        if read_cursor(record).await?.height > height {
+        if read_cursor(state_file).await?.height > height {
             return Ok(());
         }
     }
 }
 
-async fn read_cursor(record: &Record) -> Result<LogPosition> {
-    let height = record.execute(|tables| Ok(tables.get_cursor().next_height));
+async fn read_cursor(state_file: &StateFile) -> Result<LogPosition> {
+    let height = state_file.execute(|tables| Ok(tables.get_cursor().next_height));
     Ok(LogPosition::from_height(height.await?))
 }
 

@@ -8,7 +8,7 @@ use morrow_types::{
     BranchPosition, ClockState, Height, LogHeader, Network, Receipt, TransferId, hash_lane_indexes,
 };
 
-use crate::Record;
+use crate::StateFile;
 
 /// Limits the work that an interruption loses.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,7 +42,7 @@ impl LogSpan {
 
 /// Imports consecutive blocks from archives.
 pub struct LogImport<'a> {
-    record: &'a Record,
+    state_file: &'a StateFile,
     /// The headers of the first and the latest block.
     headers: Option<(LogHeader, LogHeader)>,
     /// That of the latest block.
@@ -56,9 +56,9 @@ pub struct LogImport<'a> {
 
 impl<'a> LogImport<'a> {
     /// Starts an import at any height.
-    pub fn new(record: &'a Record) -> Self {
+    pub fn new(state_file: &'a StateFile) -> Self {
         Self {
-            record,
+            state_file,
             headers: None,
             position: BranchPosition::default(),
             anchor: None,
@@ -76,8 +76,9 @@ impl<'a> LogImport<'a> {
             hash_lane_indexes(lane_indexes) == header.lanes_digest,
             ChainError::WrongLaneIndexes(header.height)
         );
-        let position = BranchPosition::from_block(self.record.get_network(), &header, lane_indexes);
-        let receipts = block.list_receipts(&self.record.account.sender);
+        let position =
+            BranchPosition::from_block(self.state_file.get_network(), &header, lane_indexes);
+        let receipts = block.list_receipts(&self.state_file.account.sender);
         self.add_contents(header, position, receipts).await
     }
 
@@ -125,17 +126,17 @@ impl<'a> LogImport<'a> {
         };
         // An abandoned block could otherwise contradict a current record, and so end its use.
         let position = self.position.clone();
-        let check = (self.record)
+        let check = (self.state_file)
             .execute(move |it| Ok(it.get_cursor().anchors.check_archived_block(&position)));
         check.await??;
         let headers = std::mem::take(&mut self.uncommitted_headers);
         let block_keys = Vec::from_iter(headers.iter().map(|it| (it.height, it.timestamp_ms)));
-        self.record.check_headers(headers).await?;
+        self.state_file.check_headers(headers).await?;
         let transfers = std::mem::take(&mut self.transfers);
         let recoveries = self.position.recoveries.clone();
         let branch_id = recoveries.get_branch_id(last.height);
         let previous_anchor = self.anchor;
-        let commit = self.record.execute(move |tables| {
+        let commit = self.state_file.execute(move |tables| {
             tables
                 .get_cursor()
                 .anchors

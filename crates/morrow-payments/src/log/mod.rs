@@ -25,7 +25,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Record;
+use crate::StateFile;
 
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
 pub const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
@@ -39,7 +39,7 @@ const COMPARISON_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the validators have not confirmed that the log still has the state file's payments ({0})")]
-pub struct UncomparedRecord(String);
+pub struct UncomparedStateFile(String);
 
 /// The latest block that was the end of the log when the record reached it.
 #[derive(Clone, Copy)]
@@ -69,7 +69,7 @@ pub struct Progress {
 
 pub struct LogReader {
     pub client: Client,
-    pub record: Record,
+    pub state_file: StateFile,
     /// `None` selects the default of the latest verified epoch.
     timeout: Option<Duration>,
     /// The start of one timeout for all waits. With `None`, each wait has its own.
@@ -78,7 +78,7 @@ pub struct LogReader {
     stores_receipts: bool,
     quorum_reader: QuorumReader,
     /// When a comparison for recorded payments last ended without a refusal, and its result.
-    comparison: Mutex<Option<(Instant, Result<(), UncomparedRecord>)>>,
+    comparison: Mutex<Option<(Instant, Result<(), UncomparedStateFile>)>>,
     /// The follower starts on first use, so that a repeat of paid references reads no block.
     follower: OnceLock<(watch::Receiver<Progress>, AbortOnDropHandle<()>)>,
 }
@@ -86,14 +86,14 @@ pub struct LogReader {
 impl LogReader {
     pub fn new(
         client: Client,
-        record: Record,
+        state_file: StateFile,
         timeout: Option<Duration>,
         stores_receipts: bool,
     ) -> Self {
         Self {
             quorum_reader: QuorumReader::new(client.clone()),
             client,
-            record,
+            state_file,
             timeout,
             timeout_started_at: None,
             stores_receipts,
@@ -136,8 +136,8 @@ impl LogReader {
     pub fn watch_progress(&self) -> watch::Receiver<Progress> {
         let (receiver, _) = self.follower.get_or_init(|| {
             let (sender, receiver) = watch::channel(Progress::default());
-            let (client, record) = (self.client.clone(), self.record.clone());
-            let follower = LogFollower::new(client, record, self.stores_receipts, sender);
+            let (client, state_file) = (self.client.clone(), self.state_file.clone());
+            let follower = LogFollower::new(client, state_file, self.stores_receipts, sender);
             (
                 receiver,
                 AbortOnDropHandle::new(tokio::spawn(follower.follow_log())),
@@ -153,7 +153,8 @@ impl LogReader {
         if head.is_some_and(|it| it.is_new && it.received_at.elapsed() < MAX_UNCHECKED_GAP) {
             return Ok(());
         }
-        let is_required = head.is_none() && !self.record.has_reached_head.load(Ordering::Relaxed);
+        let is_required =
+            head.is_none() && !self.state_file.has_reached_head.load(Ordering::Relaxed);
         let mut comparison = self.comparison.lock().await;
         let result = match &*comparison {
             Some((ended_at, result)) if ended_at.elapsed() < COMPARISON_LIFETIME => result.clone(),
@@ -165,24 +166,25 @@ impl LogReader {
             }
             _ => {
                 // The future is large and rarely needed.
-                let result = Box::pin(self.compare_record(is_required)).await?;
+                let result = Box::pin(self.compare_state_file(is_required)).await?;
                 comparison.insert((Instant::now(), result)).1.clone()
             }
         };
-        match is_required {
-            true => Ok(result?),
-            false => Ok(()),
-        }
+        if is_required { Ok(result?) } else { Ok(()) }
     }
 
     /// The outer error is a refusal of the record. If `is_required`, it retries until the timeout.
-    async fn compare_record(&self, is_required: bool) -> Result<Result<(), UncomparedRecord>> {
-        let deadline = self.compute_deadline(match is_required {
-            true => self.get_timeout(),
-            false => MAX_COMPARISON_WAIT,
+    async fn compare_state_file(
+        &self,
+        is_required: bool,
+    ) -> Result<Result<(), UncomparedStateFile>> {
+        let deadline = self.compute_deadline(if is_required {
+            self.get_timeout()
+        } else {
+            MAX_COMPARISON_WAIT
         });
         let mut reason = "too few nodes have answered in time".to_owned();
-        let search = || search_for_lost_blocks(&self.client, &self.record);
+        let search = || search_for_lost_blocks(&self.client, &self.state_file);
         while let Ok(result) = timeout_at(deadline, search()).await {
             match result {
                 Err(error) if !is_refusal(&error) => reason = format!("{error:#}"),
@@ -193,7 +195,7 @@ impl LogReader {
             }
             sleep(COMPARISON_RETRY_DELAY).await;
         }
-        Ok(Err(UncomparedRecord(reason)))
+        Ok(Err(UncomparedStateFile(reason)))
     }
 
     /// Waits until `is_reached` holds. Fails at `deadline`, or once only the user can help.

@@ -152,9 +152,10 @@ impl HeaderFilter {
         let is_padded = frame.flags & PADDED_FLAG != 0;
         let has_priority = frame.flags & PRIORITY_FLAG != 0;
         let start = usize::from(is_padded) + usize::from(has_priority) * PRIORITY_BYTES;
-        let padding_bytes = match is_padded {
-            true => usize::from(*block.payloads.first()?),
-            false => 0,
+        let padding_bytes = if is_padded {
+            usize::from(*block.payloads.first()?)
+        } else {
+            0
         };
         let end = (frame.payload_bytes.checked_sub(padding_bytes)).filter(|end| *end >= start)?;
         block.payloads.drain(end..frame.payload_bytes);

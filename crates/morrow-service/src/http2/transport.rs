@@ -183,9 +183,12 @@ mod tests {
     #[tokio::test]
     async fn revocation_fails_the_next_read_and_write() {
         let is_admitted = AtomicBool::new(true);
-        let check_access = || match is_admitted.load(Ordering::Relaxed) {
-            true => Ok(()),
-            false => Err(io::Error::other("revoked")),
+        let check_access = || {
+            if is_admitted.load(Ordering::Relaxed) {
+                Ok(())
+            } else {
+                Err(io::Error::other("revoked"))
+            }
         };
         let (mut transport, _) = ResetCount::attach_with_access(
             create_input(0, 1),

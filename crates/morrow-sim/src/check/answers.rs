@@ -96,9 +96,10 @@ impl LogChecker<'_> {
     }
 
     fn check_invalid(&self, submitted: &Transfer) -> Result<(), String> {
-        match (self.keys.is_validly_signed)(submitted.to_ref(), &self.keys.network) {
-            true => Err("invalid, but its signature is valid".to_owned()),
-            false => Ok(()),
+        if (self.keys.is_validly_signed)(submitted.to_ref(), &self.keys.network) {
+            Err("invalid, but its signature is valid".to_owned())
+        } else {
+            Ok(())
         }
     }
 }

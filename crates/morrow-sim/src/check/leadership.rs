@@ -22,9 +22,10 @@ impl LeadershipChecker {
             return None;
         }
         // The alternative is that hostile validators take a fifth of the honest validators' blocks.
-        let likelihood_ratio = match is_hostile {
-            true => (0.2 + 0.8 * max_share) / max_share,
-            false => 0.8,
+        let likelihood_ratio = if is_hostile {
+            (0.2 + 0.8 * max_share) / max_share
+        } else {
+            0.8
         };
         self.log_likelihood_ratio += f64::ln(likelihood_ratio);
         self.block_count += 1;

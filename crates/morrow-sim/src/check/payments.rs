@@ -32,9 +32,10 @@ impl PaymentChecker {
     pub fn new(scenario: &Scenario, network: &Network) -> Self {
         // Block time follows a wrong step up to the budget, and a leader up to the allowed skew.
         let is_clock_fault = |fault: &Fault| matches!(fault.kind, FaultKind::ClockSkew { .. });
-        let step_ms = match scenario.faults.iter().any(is_clock_fault) {
-            true => network.get_step_budget_ms(),
-            false => 0,
+        let step_ms = if scenario.faults.iter().any(is_clock_fault) {
+            network.get_step_budget_ms()
+        } else {
+            0
         };
         let lead_ms =
             step_ms + network.parameters.clock_skew_ms + u64::from(scenario.machine.clock_error_ms);

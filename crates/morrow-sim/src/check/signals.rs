@@ -127,7 +127,7 @@ impl<'a> SignalChecker<'a> {
             self.get_settled_height(now.saturating_sub(self.max_signal_lag).max(*started_at));
         match find_gap(&blocks.heights, first_height, last_height) {
             None => self.whole_times[index.as_usize()] = now,
-            Some(height) if status.is_whole => {
+            Some(height) if status.has_retained_history => {
                 let message = format!(
                     "validator {index} reports is_whole, and its disk lacks height {height}"
                 );

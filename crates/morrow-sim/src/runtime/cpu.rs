@@ -77,9 +77,10 @@ impl Cpu {
         self.job_busy_ns += duration_ns;
         self.scheduled_ns += other_ns + duration_ns;
         let end = self.get_output_time(now) + duration_ns / 1_000;
-        match is_preemptive {
-            true => end,
-            false => end.max(self.cores_free_ns / 1_000),
+        if is_preemptive {
+            end
+        } else {
+            end.max(self.cores_free_ns / 1_000)
         }
     }
 }

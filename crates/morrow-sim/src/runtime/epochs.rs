@@ -119,7 +119,7 @@ impl<'a> World<'a, '_> {
             .is_none_or(|table| {
                 let change = &table.configuration.change;
                 change.find_index(peer).is_some()
-                    || table.guests.iter().any(|(id, _)| *id == peer)
+                    || table.non_member_peers.iter().any(|(id, _)| *id == peer)
                     || self
                         .epochs
                         .ceremonies
@@ -318,18 +318,17 @@ impl<'a> World<'a, '_> {
         for member in &mut change.members {
             member.lane.max_bytes_per_second = scheduled.max_lane_bytes_per_second;
         }
-        let sharing_seed = match change.reshares {
-            true => Some(derive_seed(
+        let sharing_seed = if change.reshares {
+            Some(derive_seed(
                 self.scenario.seed,
                 "sharing",
                 2 * change.epoch + variant,
-            )),
-            false => {
-                self.epochs
-                    .ceremonies
-                    .get_secrets(|other| other == &**current)
-                    .sharing_seed
-            }
+            ))
+        } else {
+            self.epochs
+                .ceremonies
+                .get_secrets(|other| other == &**current)
+                .sharing_seed
         };
         let secrets = (self.keys.deal_epoch)(change, sharing_seed);
         let configuration = secrets.configuration.clone();

@@ -63,9 +63,10 @@ impl NetworkThread {
         let class_free_ns = &mut self.class_free_ns[class as usize];
         let latest_start_ns = (*class_free_ns).max(now_ns + self.max_queue_ns);
         *class_free_ns = self.free_ns.min(latest_start_ns + shared_cost_ns);
-        match is_control && is_coalesced {
-            true => previous_ns + cost_ns,
-            false => *class_free_ns,
+        if is_control && is_coalesced {
+            previous_ns + cost_ns
+        } else {
+            *class_free_ns
         }
     }
 }

@@ -26,7 +26,7 @@ impl World<'_, '_> {
         for Observation { status, .. } in observations {
             let index = status.index.as_usize();
             let (state, budget) = (&mut self.processes[index], &mut checkers.budgets[index]);
-            state.has_lost_state &= state.has_undeclared_loss || !status.is_whole;
+            state.has_lost_state &= state.has_undeclared_loss || !status.has_retained_history;
             let Some(status) = &index_by_lane(status) else {
                 continue;
             };

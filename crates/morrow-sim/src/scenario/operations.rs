@@ -85,12 +85,13 @@ pub(super) fn add_clock_step(builder: &mut ScheduleBuilder, max_duration_ms: u64
 
 pub(super) fn add_silent_connection(builder: &mut ScheduleBuilder) {
     let process_count = builder.scenario.count_processes();
-    let (validators, to) = match builder.random.bool() {
-        true => ((0..process_count as u16).collect(), Vec::new()),
-        false => (
+    let (validators, to) = if builder.random.bool() {
+        ((0..process_count as u16).collect(), Vec::new())
+    } else {
+        (
             builder.draw_processes(process_count),
             builder.draw_processes(process_count),
-        ),
+        )
     };
     let channel =
         [None, Some(ChannelKind::Control), Some(ChannelKind::Bulk)][builder.random.usize(..3)];

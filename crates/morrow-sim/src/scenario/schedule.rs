@@ -126,9 +126,10 @@ impl ScheduleBuilder {
             if self.random.bool() {
                 validators = self.draw_processes(process_count);
             }
-            match self.random.bool() {
-                true => link.loss_percent = 100,
-                false => link.delay_ms = self.random.u64(50..2_500),
+            if self.random.bool() {
+                link.loss_percent = 100
+            } else {
+                link.delay_ms = self.random.u64(50..2_500)
             }
         }
         self.push_fault(validators, FaultKind::Link(link));

@@ -34,9 +34,10 @@ impl Mutator<'_> {
             }
         }
         for _ in 0..self.random.usize(1..=MAX_MUTATION_COUNT) {
-            match self.max_fault_count > 0 && self.random.u8(..4) == 0 {
-                true => self.mutate_faults(&mut child.faults),
-                false => self.mutate_strategy(&mut child.strategy),
+            if self.max_fault_count > 0 && self.random.u8(..4) == 0 {
+                self.mutate_faults(&mut child.faults)
+            } else {
+                self.mutate_strategy(&mut child.strategy)
             }
         }
         let read = list_read_parameters(&child.strategy);

@@ -22,8 +22,8 @@ const MERGED_RUN_COUNT: usize = 16;
 const MIN_GROWTH_FACTOR: usize = 8;
 /// The limit on a merged run of retained blocks, in units of `sender_run_entries`. By default it is 940 MB.
 const MAX_RUN_FACTOR: usize = 256;
-/// The limit on the tombstones of pruned blocks, in the same units. By default it is 1.9 GB.
-const MAX_TOMBSTONE_FACTOR: usize = 2 * MAX_RUN_FACTOR;
+/// The limit on the sender summaries of pruned blocks, in the same units. By default it is 1.9 GB.
+const MAX_SENDER_SUMMARY_FACTOR: usize = 2 * MAX_RUN_FACTOR;
 
 /// The only writer of a data directory's sender index.
 pub struct SenderIndexer {
@@ -52,9 +52,10 @@ impl SenderIndexer {
         self.index_older_blocks()?;
         let runs: Vec<Run> = self.store.senders.lock_runs().values().copied().collect();
         let pruned = &runs[..self.count_pruned_runs(&runs)];
-        let is_too_large = |run: &&Run| run.entry_count as usize > self.get_max_tombstone_count();
+        let is_too_large =
+            |run: &&Run| run.entry_count as usize > self.get_max_sender_summary_count();
         if let Some(run) = pruned.iter().find(is_too_large) {
-            // Only tombstones fill such a run, so a flood of new senders cannot defeat retention.
+            // Only sender summaries fill such a run, so a flood of new senders cannot defeat retention.
             let dropped_count = (run.last_height - run.first_height).div_ceil(4);
             self.merge_runs(&[*run], run.first_height + dropped_count)?;
         } else if let Some(runs) = self.choose_merge(&runs) {
@@ -221,13 +222,13 @@ impl SenderIndexer {
             let total_size = sum_sizes(runs);
             (runs.iter()).all(|run| MIN_GROWTH_FACTOR * get_size(run) <= total_size)
         };
-        // The first of these runs holds the tombstones of earlier merges. It is written again only
+        // The first of these runs holds the sender summaries of earlier merges. It is written again only
         // once as many further entries are pruned, or once they exceed the limit by an eighth. Only
         // the merge shows how few senders the runs have, so their size cannot prevent it.
         let pruned = &runs[..self.count_pruned_runs(runs)];
         let mut prefixes = (pruned.chunk_by(is_adjacent))
             .flat_map(|runs| (2..=runs.len().min(MERGED_RUN_COUNT)).map(|count| &runs[..count]));
-        let max_size = self.get_max_tombstone_count() / 8 * 9;
+        let max_size = self.get_max_sender_summary_count() / 8 * 9;
         let is_due = |runs: &[Run]| {
             runs.len() == MERGED_RUN_COUNT
                 || sum_sizes(runs) >= max_size.min(2 * get_size(&runs[0]))
@@ -245,8 +246,8 @@ impl SenderIndexer {
         Ok(self.store.options.get_space_level(space) != SpaceLevel::Exhausted)
     }
 
-    fn get_max_tombstone_count(&self) -> usize {
-        MAX_TOMBSTONE_FACTOR * self.store.options.sender_run_entries
+    fn get_max_sender_summary_count(&self) -> usize {
+        MAX_SENDER_SUMMARY_FACTOR * self.store.options.sender_run_entries
     }
 
     fn count_pruned_runs(&self, runs: &[Run]) -> usize {
@@ -254,7 +255,7 @@ impl SenderIndexer {
         runs.partition_point(|run| run.last_height < first_height)
     }
 
-    /// Keeps one tombstone for each sender's pruned entries. It shows that the sender has no
+    /// Keeps one sender summary for each sender's pruned entries. It shows that the sender has no
     /// transfer in later pruned blocks, so a new or idle key needs none of them.
     /// The result covers the heights from `start_height` on.
     fn merge_runs(&mut self, runs: &[Run], start_height: u64) -> Result<()> {
@@ -291,7 +292,7 @@ impl SenderIndexer {
                 _ => Err((left, right)),
             })
             .map(|entry| match entry {
-                Ok(entry) if is_pruned(entry) => Ok(entry.to_tombstone()),
+                Ok(entry) if is_pruned(entry) => Ok(entry.to_sender_summary()),
                 entry => entry.map_err(|error| *error),
             })
             .filter_ok(|entry| entry.get_height() >= start_height);
@@ -311,14 +312,14 @@ impl SenderIndexer {
     }
 
     /// Runs that a gap separates cannot merge. Forgets the oldest of them that exceed the limit on
-    /// tombstones, but none after the last gap.
+    /// sender summaries, but none after the last gap.
     fn remove_isolated_runs(&self, pruned: &[Run]) {
         let (mut entry_count, mut is_isolated) = (0, false);
         for (later, run) in pruned.iter().rev().tuple_windows() {
             entry_count += later.entry_count as usize;
             is_isolated |= run.last_height + 1 < later.first_height;
             if is_isolated
-                && entry_count + run.entry_count as usize > self.get_max_tombstone_count()
+                && entry_count + run.entry_count as usize > self.get_max_sender_summary_count()
             {
                 self.store.senders.remove_run(*run);
             }

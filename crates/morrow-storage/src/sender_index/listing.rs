@@ -157,7 +157,7 @@ impl Search<'_> {
         let entries = run.iter_entries(&self.store.directory, Some(first))?;
         let is_other_sender = |entry: &Entry| !entry.has_same_sender(first);
         let entries = entries.take_while(|entry| !entry.as_ref().is_ok_and(is_other_sender));
-        // A later tombstone stands for earlier transfers too.
+        // A later sender summary stands for earlier transfers too.
         let is_later =
             |entry: &Entry| entry.get_height() >= end_height && entry.get_group().is_some();
         let entries = entries.take_while(|entry| !entry.as_ref().is_ok_and(is_later));
@@ -174,7 +174,7 @@ impl Search<'_> {
             let entry = entry?;
             match entry.get_group() {
                 Some(group) => self.search_group(entry.get_height(), group)?,
-                // The tombstone is from peers, and the block has been stored since.
+                // The sender summary is from peers, and the block has been stored since.
                 None if self.store.get_catalog().held.contains(&self.next.height.0) => {
                     return self.search_block(self.next.height.0);
                 }

@@ -20,8 +20,10 @@ pub(crate) fn truncate_runs(store: &Store) -> Result<()> {
     let truncate_entry = |entry: Entry| match entry.get_group() {
         _ if entry.get_height() <= known_height => Some(entry),
         Some(_) => None,
-        // A tombstone also stands for the earlier transfers of its sender.
-        None => Some(Entry::from_prefix(entry.get_sender_prefix(), known_height).to_tombstone()),
+        // A sender summary also stands for the earlier transfers of its sender.
+        None => {
+            Some(Entry::from_prefix(entry.get_sender_prefix(), known_height).to_sender_summary())
+        }
     };
     let names = directory.list_files()?;
     let runs = names.iter().filter_map(|name| Run::from_name(name));

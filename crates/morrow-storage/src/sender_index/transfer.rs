@@ -1,10 +1,11 @@
-//! Reads tombstones for a peer, and stores those of peers for blocks that this validator lacks.
+//! Reads sender summaries for a peer, and stores those of peers for blocks that this validator lacks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use morrow_types::{
-    MAX_PAGE_TOMBSTONES, SENDER_PREFIX_END, Tombstone, TombstonePage, TombstoneQuery,
+    MAX_PAGE_SENDER_SUMMARIES, SENDER_PREFIX_END, SenderSummary, SenderSummaryPage,
+    SenderSummaryQuery,
 };
 
 use super::entry::{ENTRY_BYTES, Entry};
@@ -22,17 +23,17 @@ const SEARCH_STEP_BYTES: usize = 4096;
 /// After this many entries of one sender, a binary search skips its others.
 const MAX_SCANNED_ENTRIES: usize = 1024;
 
-/// A complete file of tombstones that the index does not use yet.
+/// A complete file of sender summaries that the index does not use yet.
 pub struct FetchedRun(pub(super) Run);
 
 impl BlockReader {
     /// Returns the first page of `query`, or `None` unless few enough runs cover all of its heights.
     /// Adds its cost to `read_bytes`.
-    pub fn read_tombstones(
+    pub fn read_sender_summaries(
         &self,
-        query: &TombstoneQuery,
+        query: &SenderSummaryQuery,
         read_bytes: &mut usize,
-    ) -> Result<Option<TombstonePage>> {
+    ) -> Result<Option<SenderSummaryPage>> {
         let (index, mut runs, mut height) = (&self.store.senders, Vec::new(), query.heights.start);
         while height < query.heights.end {
             let Some(run) = index
@@ -58,13 +59,13 @@ impl BlockReader {
             }
             result?;
         }
-        let to_tombstone = |(sender_prefix, height)| Tombstone {
+        let to_sender_summary = |(sender_prefix, height)| SenderSummary {
             sender_prefix,
             height,
         };
-        Ok(Some(TombstonePage {
+        Ok(Some(SenderSummaryPage {
             query: query.clone(),
-            tombstones: scan.heights.into_iter().map(to_tombstone).collect(),
+            sender_summaries: scan.heights.into_iter().map(to_sender_summary).collect(),
             end_prefix: scan.end_prefix,
         }))
     }
@@ -85,16 +86,16 @@ impl BlockReader {
             .any(|entry| entry.has_same_sender(first))
     }
 
-    /// Durably writes `tombstones`, which are ascending and include every sender of the blocks at
+    /// Durably writes `sender_summaries`, which are ascending and include every sender of the blocks at
     /// `heights`. Pass the result to [`crate::SenderIndexer::adopt_run`].
-    pub fn write_tombstones(
+    pub fn write_sender_summaries(
         &self,
         heights: Range<u64>,
-        tombstones: impl Iterator<Item = Result<Tombstone>>,
+        sender_summaries: impl Iterator<Item = Result<SenderSummary>>,
     ) -> Result<FetchedRun> {
         let to_entry =
-            |it: Tombstone| Entry::from_prefix(it.sender_prefix, it.height).to_tombstone();
-        let entries = tombstones.map(|tombstone| tombstone.map(to_entry));
+            |it: SenderSummary| Entry::from_prefix(it.sender_prefix, it.height).to_sender_summary();
+        let entries = sender_summaries.map(|sender_summary| sender_summary.map(to_entry));
         let heights = heights.start..=heights.end - 1;
         Run::create(&self.store.directory, heights, entries).map(FetchedRun)
     }
@@ -102,7 +103,7 @@ impl BlockReader {
 
 struct Scan<'a> {
     directory: &'a Directory,
-    query: &'a TombstoneQuery,
+    query: &'a SenderSummaryQuery,
     /// The last height of each sender prefix below `end_prefix`.
     heights: BTreeMap<u64, u64>,
     end_prefix: u64,
@@ -165,7 +166,7 @@ impl Scan<'_> {
         Ok(())
     }
 
-    /// A tombstone also stands for the earlier transfers of its sender.
+    /// A sender summary also stands for the earlier transfers of its sender.
     fn is_later(&self, entry: Entry) -> bool {
         entry.get_height() >= self.query.heights.end && entry.get_group().is_some()
     }
@@ -178,7 +179,7 @@ impl Scan<'_> {
         *height = entry
             .get_height()
             .clamp(*height, self.query.heights.end - 1);
-        if self.heights.len() > MAX_PAGE_TOMBSTONES
+        if self.heights.len() > MAX_PAGE_SENDER_SUMMARIES
             && let Some((prefix, _)) = self.heights.pop_last()
         {
             self.lower_end(prefix);

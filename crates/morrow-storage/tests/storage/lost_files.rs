@@ -36,9 +36,12 @@ fn check_each_loss(find_loss: impl Fn(&MemoryDisk, &dyn Fn()) -> BlockReader) {
     for name in [INDEX_NAME, "data-0000000000.log", "data-0000000002.log"] {
         for is_deleted in [true, false] {
             let (disk, bytes) = (original.take_snapshot(), read_file(&original, name));
-            let reader = find_loss(&disk, &|| match is_deleted {
-                true => disk.remove_file(name).unwrap(),
-                false => write_file(&disk, name, &bytes[..bytes.len() / 2]),
+            let reader = find_loss(&disk, &|| {
+                if is_deleted {
+                    disk.remove_file(name).unwrap()
+                } else {
+                    write_file(&disk, name, &bytes[..bytes.len() / 2])
+                }
             });
             let max_count = if name == INDEX_NAME { 30 } else { 5 };
             assert!((1..=max_count).contains(&count_missing(&reader)), "{name}");

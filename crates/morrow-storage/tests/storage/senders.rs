@@ -8,7 +8,7 @@ use morrow_storage::{
     SenderScrubCursor, SpaceLevel,
 };
 use morrow_types::{
-    DataRecord, Height, LogPosition, Receipt, SENDER_PREFIX_END, Tombstone, TombstoneQuery,
+    DataRecord, Height, LogPosition, Receipt, SENDER_PREFIX_END, SenderSummary, SenderSummaryQuery,
     TransferFields, TransferId,
 };
 use rustix::io::Errno;
@@ -372,7 +372,7 @@ fn run_of_another_validator_is_reported_once_and_stops_nothing() {
 }
 
 #[test]
-fn pruned_runs_of_the_largest_size_become_tombstones() {
+fn pruned_runs_of_the_largest_size_become_sender_summaries() {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let open_with_retention = |retention_ms| {
         let options = Options {
@@ -448,7 +448,7 @@ fn run_of_lost_blocks_does_not_answer_once_their_replacements_are_pruned() {
     indexer.adopt_run(
         opened
             .reader
-            .write_tombstones(gap, std::iter::empty())
+            .write_sender_summaries(gap, std::iter::empty())
             .unwrap(),
     );
     check_listing(&opened.reader, &chain, PublicKey([4; 32]), 1);
@@ -568,35 +568,38 @@ fn expired_blocks_that_await_the_index_count_as_history() {
     assert_eq!(history.indexed.first(), Some(&(1..history.blocks[0].start)));
 }
 
-fn read_all_tombstones(reader: &BlockReader, heights: Range<u64>) -> Option<Vec<Tombstone>> {
-    let (mut query, mut tombstones) = (
-        TombstoneQuery {
+fn read_all_sender_summaries(
+    reader: &BlockReader,
+    heights: Range<u64>,
+) -> Option<Vec<SenderSummary>> {
+    let (mut query, mut sender_summaries) = (
+        SenderSummaryQuery {
             heights,
             first_prefix: 0,
         },
         Vec::new(),
     );
     while query.first_prefix < SENDER_PREFIX_END {
-        let page = reader.read_tombstones(&query, &mut 0).unwrap()?;
+        let page = reader.read_sender_summaries(&query, &mut 0).unwrap()?;
         assert!(page.is_well_formed());
-        tombstones.extend(page.tombstones);
+        sender_summaries.extend(page.sender_summaries);
         query.first_prefix = page.end_prefix;
     }
-    Some(tombstones)
+    Some(sender_summaries)
 }
 
 #[test]
-fn tombstones_of_a_peer_replace_the_index_of_absent_blocks() {
-    check_tombstone_transfer(create_options(None));
+fn sender_summaries_of_a_peer_replace_the_index_of_absent_blocks() {
+    check_sender_summary_transfer(create_options(None));
     // One run has too many entries of the busy sender to scan them.
-    check_tombstone_transfer(Options {
+    check_sender_summary_transfer(Options {
         sender_run_entries: 1 << 20,
         sender_run_blocks: 76,
         ..create_options(None)
     });
 }
 
-fn check_tombstone_transfer(options: Options) {
+fn check_sender_summary_transfer(options: Options) {
     let mut chain = Chain::new(create_network());
     let [mut source, mut target] = [(); 2].map(|()| open_disk(&create_disk(), options).unwrap());
     let (mut indexer, mut old_records) = (SenderIndexer::new(&source.reader), Vec::new());
@@ -608,14 +611,15 @@ fn check_tombstone_transfer(options: Options) {
         let records = add_block(&mut chain, &senders.concat());
         write_records(&mut source, &records);
         indexer.update_index().unwrap();
-        match height <= 70 {
-            true => old_records.push(chain.fetch_block(height)),
-            false => write_records(&mut target, &records),
+        if height <= 70 {
+            old_records.push(chain.fetch_block(height))
+        } else {
+            write_records(&mut target, &records)
         }
     }
-    assert_eq!(read_all_tombstones(&source.reader, 1..90), None);
-    let tombstones = read_all_tombstones(&source.reader, 1..71).unwrap();
-    assert_eq!(tombstones.len(), 70 * 20 + 2);
+    assert_eq!(read_all_sender_summaries(&source.reader, 1..90), None);
+    let sender_summaries = read_all_sender_summaries(&source.reader, 1..71).unwrap();
+    assert_eq!(sender_summaries.len(), 70 * 20 + 2);
     let has_rare_transfer = |height| source.reader.has_indexed_transfer(0x0202_0202_0202, height);
     assert!(has_rare_transfer(10) && !has_rare_transfer(11));
 
@@ -625,7 +629,7 @@ fn check_tombstone_transfer(options: Options) {
     assert_eq!(list_receipts(&target.reader, UNUSED, 1), Err(1));
     let run = target
         .reader
-        .write_tombstones(1..71, tombstones.into_iter().map(Ok));
+        .write_sender_summaries(1..71, sender_summaries.into_iter().map(Ok));
     indexer.adopt_run(run.unwrap());
     assert_eq!(indexer.list_gaps(), []);
     for (sender, last_height) in [(RARE, 10), (BUSY, 69)] {

@@ -24,9 +24,10 @@ impl ClockState {
         let paused_ms = self.contradiction_count * network.parameters.block_interval_ms;
         if let Some((clock_ms, step_ms)) = self.read_proposal(previous_ms, proposal_ms) {
             // Block time stood still until the clock was set back, and makes up for those blocks.
-            let previous_ms = match clock_ms < self.get_network_clock_ms(previous_ms) {
-                true => clock_ms.clamp(previous_ms, previous_ms.saturating_add(paused_ms)),
-                false => previous_ms,
+            let previous_ms = if clock_ms < self.get_network_clock_ms(previous_ms) {
+                clock_ms.clamp(previous_ms, previous_ms.saturating_add(paused_ms))
+            } else {
+                previous_ms
             };
             let advance_ms = self.choose_advance(network, previous_ms, clock_ms, step_ms);
             timestamp_ms = timestamp_ms.max(previous_ms.saturating_add(advance_ms));

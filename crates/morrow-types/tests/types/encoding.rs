@@ -54,7 +54,7 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
             query_run_id: [2; 16],
             query_sent_at_ns: 5,
         },
-        Message::TwinProof {
+        Message::DuplicateInstanceProof {
             run_id: [2; 16],
             shares: fixture.sign_vote(0, subject).shares,
         },

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use morrow_crypto::SigningKey;
-use morrow_payments::Record;
+use morrow_payments::StateFile;
 use morrow_types::{Genesis, KeyOrigin};
 
 use super::connection::ConnectionArguments;
@@ -30,21 +30,21 @@ impl AccountArguments {
         read_key_file(&self.key)
     }
 
-    pub async fn open_record(
+    pub async fn open_state_file(
         &self,
         key: &SigningKey,
         connection: &ConnectionArguments,
-    ) -> Result<Record> {
+    ) -> Result<StateFile> {
         let path = (self.state.clone()).unwrap_or_else(|| get_state_path(&self.key));
         let (genesis, _) = connection.load_genesis()?;
-        let record = Record::open(&path, key, &genesis.to_network(), self.adopt_state)?;
+        let state_file = StateFile::open(&path, key, &genesis.to_network(), self.adopt_state)?;
         // A snapshot of a running machine has everything by which a new key could be recognized.
         ensure!(
-            !is_production(&genesis) || record.has_network().await?,
+            !is_production(&genesis) || state_file.has_network().await?,
             "state file {} names no network, so it may be a snapshot of a key that has since paid on another network. If the key has paid on no other network, run `morrow reconcile --adopt-state` once. Create further keys with `morrow keygen --genesis FILE`",
             path.display()
         );
-        Ok(record)
+        Ok(state_file)
     }
 }
 

@@ -77,9 +77,10 @@ impl ArchiveFile {
         let mut low = first_height;
         while low < high {
             let middle = high - (high - low) / 2;
-            match self.peek_chunk(middle)?.certified.header.timestamp_ms < start_ms {
-                true => low = middle,
-                false => high = middle - 1,
+            if self.peek_chunk(middle)?.certified.header.timestamp_ms < start_ms {
+                low = middle
+            } else {
+                high = middle - 1
             }
         }
         let lane_indexes = self.peek_chunk(low)?.lane_indexes;

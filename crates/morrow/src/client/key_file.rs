@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_node::{create_secret_file, read_secret_file};
+use morrow_keys::create_secret_file;
+use morrow_node::read_secret_file;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 

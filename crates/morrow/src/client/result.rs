@@ -172,5 +172,5 @@ pub fn write_receipt_file(path: &Path, network: &Network, receipt: &Receipt) -> 
     if read_text_file(path).is_ok_and(|existing| existing == text) {
         return Ok(());
     }
-    morrow_node::create_secret_file(path, text)
+    morrow_keys::create_secret_file(path, text)
 }

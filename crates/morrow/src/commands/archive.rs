@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use morrow_client::{ChainError, VerifiedBlock};
 use morrow_core::MAX_SYNC_WAIT;
 use morrow_crypto::{Digest, GroupVerifier, PublicKey};
-use morrow_node::create_file_atomically;
+use morrow_keys::create_file_atomically;
 use morrow_storage::{FileDisk, export_archive, open_reader};
 use morrow_types::{Height, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;

@@ -79,9 +79,10 @@ pub fn check_height_range(from_height: u64, to_height: Option<u64>) -> Result<()
 pub fn create_block_printer(is_json: bool) -> fn(&VerifiedBlock) -> Result<()> {
     // This fails harmlessly if standard output is not a pipe.
     let _ = rustix::pipe::fcntl_setpipe_size(std::io::stdout(), PIPE_BYTES);
-    match is_json {
-        true => print_block_json,
-        false => print_block_summary,
+    if is_json {
+        print_block_json
+    } else {
+        print_block_summary
     }
 }
 

@@ -76,16 +76,16 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
         let credentials = arguments.load_credentials()?;
         let key = arguments.account.read_key()?;
         let client = arguments.connect_client().await?;
-        let record = arguments
+        let state_file = arguments
             .account
-            .open_record(&key, &arguments.connection)
+            .open_state_file(&key, &arguments.connection)
             .await?;
-        record
+        state_file
             .set_receipt_storage(!arguments.no_stored_receipts)
             .await?;
-        Ok((credentials, client, record))
+        Ok((credentials, client, state_file))
     };
-    let ((credentials, client, record), stop_signal) =
+    let ((credentials, client, state_file), stop_signal) =
         run_interruptible_start(0, load_files).await?;
     let network = *client.get_network();
     let limits = Limits {
@@ -93,13 +93,14 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     };
     let config = PayerConfig {
         timeout: arguments.get_timeout(),
-        stored_receipts: match arguments.no_stored_receipts {
-            true => StoredReceipts::None,
-            false => StoredReceipts::All,
+        stored_receipts: if arguments.no_stored_receipts {
+            StoredReceipts::None
+        } else {
+            StoredReceipts::All
         },
     };
     let create_settings = move |client: Client, credentials| Settings {
-        payer: Payer::new(client.clone(), record.clone(), config),
+        payer: Payer::new(client.clone(), state_file.clone(), config),
         client,
         credentials,
     };

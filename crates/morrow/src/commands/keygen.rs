@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use morrow_crypto::SigningKey;
-use morrow_payments::Record;
+use morrow_payments::StateFile;
 
 use crate::client::account::get_state_path;
 use crate::client::connection::load_network;
@@ -45,10 +45,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let genesis = arguments.genesis.as_deref().map(load_network).transpose()?;
     create_key_file(&arguments.output, &key)?;
     // Nobody has seen the public key yet, and a key file alone would block a second attempt.
-    Record::create(&state_path, &key.public_key())
+    StateFile::create(&state_path, &key.public_key())
         .inspect_err(|_| drop(std::fs::remove_file(&arguments.output)))?;
     if let Some((network, _)) = genesis {
-        Record::open(&state_path, &key, &network, true)?;
+        StateFile::open(&state_path, &key, &network, true)?;
     }
     if arguments.json {
         return print_json(&serde_json::json!({ "public_key": key.public_key() }));

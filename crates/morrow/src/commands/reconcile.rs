@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::GroupVerifier;
-use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Record, Reference};
+use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Reference, StateFile};
 use serde_json::json;
 
 use crate::client::account::AccountArguments;
@@ -67,15 +67,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ..
     } = &arguments;
     run_async(1, async {
-        let record = arguments
+        let state_file = arguments
             .account
-            .open_record(&key, &arguments.connection)
+            .open_state_file(&key, &arguments.connection)
             .await?;
         if arguments.switch_network {
-            record.switch_network().await?;
+            state_file.switch_network().await?;
         }
         if arguments.ignore_unknown_ids {
-            record.ignore_unknown_ids().await?;
+            state_file.ignore_unknown_ids().await?;
         }
         if archive.is_empty()
             && receipt.is_empty()
@@ -86,12 +86,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .connection
                 .connect(ClientConfig::default())
                 .await?;
-            read_log(&client, &record, arguments.skip_pruned).await?;
-            return print_summary(&record, arguments.json).await;
+            read_log(&client, &state_file, arguments.skip_pruned).await?;
+            return print_summary(&state_file, arguments.json).await;
         }
-        import_archives(&record, archive, &verifier).await?;
+        import_archives(&state_file, archive, &verifier).await?;
         for path in receipt {
-            let result = record
+            let result = state_file
                 .add_receipt(read_receipt_file(path, &network, &verifier)?)
                 .await;
             if !result.with_context(|| format!("cannot record {}", path.display()))? {
@@ -101,18 +101,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
         // Concurrent calls share a commit, and an interrupted file can leave 81,920 attempts.
         let removals = assume_unpaid
             .iter()
-            .map(|reference| record.forget_attempt(reference.clone()));
+            .map(|reference| state_file.forget_attempt(reference.clone()));
         let confirmations = assume_paid
             .iter()
-            .map(|reference| record.confirm_spelling(reference.clone()));
+            .map(|reference| state_file.confirm_spelling(reference.clone()));
         let results = [join_all(removals).await, join_all(confirmations).await];
         results.into_iter().flatten().collect::<Result<()>>()?;
-        print_summary(&record, arguments.json).await
+        print_summary(&state_file, arguments.json).await
     })
 }
 
-async fn read_log(client: &Client, record: &Record, skips_pruned: bool) -> Result<()> {
-    let create_payer = || Payer::new(client.clone(), record.clone(), PayerConfig::default());
+async fn read_log(client: &Client, state_file: &StateFile, skips_pruned: bool) -> Result<()> {
+    let create_payer = || Payer::new(client.clone(), state_file.clone(), PayerConfig::default());
     if skips_pruned {
         create_payer().skip_pruned_blocks().await?;
     }
@@ -126,14 +126,14 @@ async fn read_log(client: &Client, record: &Record, skips_pruned: bool) -> Resul
 }
 
 async fn import_archives(
-    record: &Record,
+    state_file: &StateFile,
     paths: &[PathBuf],
     verifier: &Arc<GroupVerifier>,
 ) -> Result<()> {
-    let mut import = LogImport::new(record);
+    let mut import = LogImport::new(state_file);
     let mut previous_span: Option<LogSpan> = None;
     for path in paths {
-        let mut archive = ArchiveFile::open(path, *record.get_network(), verifier.clone())?;
+        let mut archive = ArchiveFile::open(path, *state_file.get_network(), verifier.clone())?;
         while let Some(block) = archive.read_block()? {
             import.add_block(&block).await?;
         }
@@ -148,15 +148,15 @@ async fn import_archives(
                 ..previous
             };
         }
-        record.expire_covered_attempts(span.clone()).await?;
+        state_file.expire_covered_attempts(span.clone()).await?;
         previous_span = Some(span);
     }
     Ok(())
 }
 
-async fn print_summary(record: &Record, is_json: bool) -> Result<()> {
-    let unknown = record.remove_expired_attempts().await?;
-    let paid_count = record.count_paid_references().await?;
+async fn print_summary(state_file: &StateFile, is_json: bool) -> Result<()> {
+    let unknown = state_file.remove_expired_attempts().await?;
+    let paid_count = state_file.count_paid_references().await?;
     if is_json {
         let unknown: Vec<&str> = unknown.iter().map(Reference::as_str).collect();
         return print_json(&json!({ "paid_count": paid_count, "unknown_references": unknown }));

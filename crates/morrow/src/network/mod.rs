@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::value_parser;
 use morrow_crypto::Bls;
-use morrow_node::{NetworkLayout, ValidatorKeys, read_hosts_file};
+use morrow_keys::ValidatorKeys;
+use morrow_node::{NetworkLayout, read_hosts_file};
 use morrow_types::{Genesis, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, get_quorum};
 
 use crate::output::UsageError;

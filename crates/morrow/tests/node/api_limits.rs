@@ -277,7 +277,7 @@ fn add_client(network: &TestNetwork, end_year: i32) -> ClientCredentials {
     };
     let certificate = parameters.self_signed(&key).unwrap();
     fs::write(&credentials.certificate, certificate.pem()).unwrap();
-    morrow_node::create_secret_file(&credentials.private_key, key.serialize_pem()).unwrap();
+    morrow_keys::create_secret_file(&credentials.private_key, key.serialize_pem()).unwrap();
     network.edit_config(0, |config| {
         let clients = &mut config.api.tls.as_mut().unwrap().clients;
         clients.push(credentials.certificate.clone());

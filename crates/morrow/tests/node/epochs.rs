@@ -7,9 +7,8 @@ use std::sync::Arc;
 use morrow_api::Node;
 use morrow_client::{Connector, Lookup, Outcome, get_unix_ms};
 use morrow_crypto::{Bls, SigningKey, deal_keys};
-use morrow_node::{
-    Config, ValidatorKeys, initialize_data_directory, save_epoch_keys, write_validator_directory,
-};
+use morrow_keys::ValidatorKeys;
+use morrow_node::{Config, initialize_data_directory, save_epoch_keys, write_validator_directory};
 use morrow_types::{
     AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberId, Package,
     Receipt, SkipList,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::{Obstacle, Stage};
+use crate::{BlockingCondition, Stage};
 
 /// The shares that an attacker holds of each sharing, whether that was activated or abandoned.
 #[derive(Default)]
@@ -70,7 +70,12 @@ fn count_honest_shares(hostile_count: usize, late_count: usize) -> usize {
         .iter()
         .map(|member| member.compute_share(&attempt.message_set));
     results
-        .inspect(|result| assert!(matches!(result, Ok(_) | Err(Obstacle::MissingShare(_)))))
+        .inspect(|result| {
+            assert!(matches!(
+                result,
+                Ok(_) | Err(BlockingCondition::MissingShare(_))
+            ))
+        })
         .flatten()
         .count()
 }

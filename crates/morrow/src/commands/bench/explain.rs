@@ -40,9 +40,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let timelines = Timelines::read_files(&arguments.timelines)?;
     for transfer in report.slowest {
         let explanation = timelines.explain_transfer(transfer);
-        match arguments.json {
-            true => print_json(&explanation)?,
-            false => print_line(&explanation)?,
+        if arguments.json {
+            print_json(&explanation)?
+        } else {
+            print_line(&explanation)?
         }
     }
     Ok(())

@@ -81,9 +81,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         );
         return Err(UsageError(message).into());
     }
-    let report = match arguments.portable {
-        true => measure_report::<false>(&arguments)?,
-        false => measure_report::<true>(&arguments)?,
+    let report = if arguments.portable {
+        measure_report::<false>(&arguments)?
+    } else {
+        measure_report::<true>(&arguments)?
     };
     if arguments.json {
         print_json(&report)

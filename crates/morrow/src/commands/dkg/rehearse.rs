@@ -9,9 +9,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use morrow_ceremony::CARD_FILE_NAME;
 use morrow_ceremony::genesis::load_roster;
-use morrow_node::{
-    CONFIG_FILE_NAME, GENESIS_FILE_NAME, NetworkLayout, create_public_file, get_validator_directory,
-};
+use morrow_keys::create_public_file;
+use morrow_node::{CONFIG_FILE_NAME, GENESIS_FILE_NAME, NetworkLayout, get_validator_directory};
 use morrow_storage::create_directory;
 use morrow_types::{Genesis, LaneSettings, Parameters};
 use rayon::prelude::*;

@@ -76,8 +76,9 @@ pub fn run(
 }
 
 pub fn print_report(report: &Report, is_json: bool) -> Result<()> {
-    match is_json {
-        true => print_json(report),
-        false => print_line(report),
+    if is_json {
+        print_json(report)
+    } else {
+        print_line(report)
     }
 }

@@ -24,8 +24,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let status = read_change_status(&open_network(&arguments.connection)?, &arguments.channel)?;
-    match arguments.json {
-        true => print_json(&status.json),
-        false => print_line(status.text),
+    if arguments.json {
+        print_json(&status.json)
+    } else {
+        print_line(status.text)
     }
 }

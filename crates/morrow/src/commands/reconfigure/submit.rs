@@ -37,9 +37,10 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let network = open_network(&arguments.connection)?;
-    let skipped = match arguments.skip_late {
-        true => SkippedMembers::NotReady,
-        false => SkippedMembers::Listed(arguments.skip),
+    let skipped = if arguments.skip_late {
+        SkippedMembers::NotReady
+    } else {
+        SkippedMembers::Listed(arguments.skip)
     };
     let next = submit_change(
         &network,

@@ -136,9 +136,10 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
                 arguments.seeds
             ));
         }
-        match (1..=summary.failed_runs).contains(&arguments.max_failures) {
-            true => SweepControl::Stop,
-            false => SweepControl::Continue,
+        if (1..=summary.failed_runs).contains(&arguments.max_failures) {
+            SweepControl::Stop
+        } else {
+            SweepControl::Continue
         }
     };
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seeds);
@@ -153,9 +154,10 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         elapsed_seconds: start.elapsed().as_secs_f64(),
         failures,
     };
-    match arguments.json {
-        true => print_json(&output)?,
-        false => print_summary(&output)?,
+    if arguments.json {
+        print_json(&output)?
+    } else {
+        print_summary(&output)?
     }
     let SweepSummary {
         runs, failed_runs, ..

@@ -54,7 +54,7 @@ pub async fn pay_chunks(
     is_json: bool,
 ) -> Result<()> {
     let mut report = Report {
-        sender: payer.get_record().get_sender(),
+        sender: payer.get_state_file().get_sender(),
         is_json,
         row_count: 0,
         acknowledged_count: 0,

@@ -144,7 +144,7 @@ impl Arguments {
         key: &SigningKey,
         pay: impl AsyncFnOnce(&Payer) -> Result<()>,
     ) -> Result<()> {
-        let record = self.account.open_record(key, &self.connection).await?;
+        let record = self.account.open_state_file(key, &self.connection).await?;
         let config = PayerConfig {
             timeout: self.get_timeout(),
             stored_receipts: match self.file {

@@ -84,7 +84,10 @@ impl TransferArguments {
             Some(status) => status,
             None => payer.pay_orders([order.clone()].into()).await?.remove(0),
         };
-        let (status_name, sender) = (get_status_name(&status), payer.get_record().get_sender());
+        let (status_name, sender) = (
+            get_status_name(&status),
+            payer.get_state_file().get_sender(),
+        );
         let (mut result, is_recorded) = match status {
             PaymentStatus::Paid {
                 settlement,
@@ -92,7 +95,7 @@ impl TransferArguments {
             } => {
                 if self.receipt.is_some() {
                     let receipt = payer.fetch_receipt(settlement).await?;
-                    self.write_receipt(payer.get_record().get_network(), &receipt)?;
+                    self.write_receipt(payer.get_state_file().get_network(), &receipt)?;
                 }
                 (
                     TransferResult::from_settlement(

@@ -11,7 +11,7 @@ use crate::support::assert_failure;
 fn token_is_required_and_reloaded() {
     let network = TestNetwork::initialize(&[]);
     let account = Account::generate(&network, "bank");
-    morrow_node::create_secret_file(&network.directory.path().join("metrics-token"), "monitor")
+    morrow_keys::create_secret_file(&network.directory.path().join("metrics-token"), "monitor")
         .unwrap();
     let gateway =
         GatewayProcess::spawn(&network, &account, 0, "--metrics-token-file metrics-token");
@@ -256,7 +256,7 @@ fn client_certificate_is_reloaded() {
 fn reload_refuses_an_expired_certificate_unless_it_is_already_in_use() {
     let network = TestNetwork::initialize(&[]);
     let key = rcgen::KeyPair::generate().unwrap();
-    morrow_node::create_secret_file(
+    morrow_keys::create_secret_file(
         &network.directory.path().join("server.key"),
         key.serialize_pem(),
     )

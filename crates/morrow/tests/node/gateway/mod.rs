@@ -47,7 +47,7 @@ impl GatewayProcess {
     ) -> Result<Self, String> {
         let token_path = network.directory.path().join("token");
         if !token_path.exists() {
-            morrow_node::create_secret_file(&token_path, format!("{TOKEN}\n")).unwrap();
+            morrow_keys::create_secret_file(&token_path, format!("{TOKEN}\n")).unwrap();
         }
         let address = network.get_address(MAX_PROCESS_COUNT - 1, port_offset);
         let flags = format!("--listen {address} --token-file token {flags}");
@@ -152,12 +152,13 @@ impl HttpClient {
     /// Repeats the request as a hub would, until it has a receipt for every payment.
     fn pay_until_acknowledged(&self, amounts: RangeInclusive<u64>) -> Vec<Value> {
         let is_single = amounts.start() == amounts.end();
-        let (line, body) = match is_single {
-            true => (
+        let (line, body) = if is_single {
+            (
                 format!("PUT /v1/payments/r{}", amounts.end()),
                 format_payment(*amounts.end()),
-            ),
-            false => ("POST /v1/batches".to_owned(), format_batch(amounts.clone())),
+            )
+        } else {
+            ("POST /v1/batches".to_owned(), format_batch(amounts.clone()))
         };
         let mut receipts = Vec::new();
         wait_until("each payment has a receipt", || {

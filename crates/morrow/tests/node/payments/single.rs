@@ -8,7 +8,7 @@ use futures::FutureExt;
 use morrow_client::Client;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_payments::{
-    Order, Origin, Payer, PayerConfig, Payment, PaymentStatus, Record, ReferenceState, Refusal,
+    Order, Origin, Payer, PayerConfig, Payment, PaymentStatus, ReferenceState, Refusal, StateFile,
 };
 use rustix::process::Signal;
 use tokio::time::timeout;
@@ -60,9 +60,9 @@ fn concurrent_equal_payments_with_closed_output_are_each_paid_once() {
 fn create_payer(network: &TestNetwork, client: Client) -> Payer {
     let key = SigningKey::from_seed([9; 32]);
     let path = network.directory.path().join("state");
-    Record::create(&path, &key.public_key()).unwrap();
-    let record = Record::open(&path, &key, &network.get_network(), false).unwrap();
-    Payer::new(client, record, PayerConfig::default())
+    StateFile::create(&path, &key.public_key()).unwrap();
+    let state_file = StateFile::open(&path, &key, &network.get_network(), false).unwrap();
+    Payer::new(client, state_file, PayerConfig::default())
 }
 
 fn create_order(index: u64, amount: u64) -> Arc<[Order]> {
@@ -152,7 +152,11 @@ async fn call_that_is_cancelled_while_the_state_file_is_busy_records_nothing() {
     );
     drop(writer);
     assert_eq!(
-        payer.get_record().remove_expired_attempts().await.unwrap(),
+        payer
+            .get_state_file()
+            .remove_expired_attempts()
+            .await
+            .unwrap(),
         []
     );
 }

@@ -67,7 +67,7 @@ impl TlsNetwork {
             let path = self
                 .network
                 .get_path(0, &format!("{}.pem", rand::random::<u64>()));
-            morrow_node::create_secret_file(&path, text).unwrap();
+            morrow_keys::create_secret_file(&path, text).unwrap();
             path
         };
         let credentials = ClientCredentials {

@@ -1,6 +1,6 @@
 //! Bad and stale input gets an error that names the cause, and changes nothing.
 
-use morrow_node::SealingConfig;
+use morrow_keys::SealingConfig;
 use serde_json::json;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use morrow_api::NodeList;
-use morrow_node::SealingConfig;
+use morrow_keys::SealingConfig;
 use rustix::process::{Signal, geteuid};
 
 use crate::support::{TestNetwork, assert_failure, wait_until};

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use morrow_ceremony::reconfigure::compute_confirmation_code;
 use morrow_dkg::ChangeFile;
-use morrow_node::ValidatorKeys;
+use morrow_keys::ValidatorKeys;
 use rustix::process::Signal;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};

@@ -298,9 +298,10 @@ impl History {
                 }
             }
             if let Some(package) = self.assemble_package(channel_index, skipped) {
-                return match is_abandoned {
-                    true => Ok(()),
-                    false => self.activate_change(channel_index, package.configuration),
+                return if is_abandoned {
+                    Ok(())
+                } else {
+                    self.activate_change(channel_index, package.configuration)
                 };
             }
             if pass == PASSES_PER_ROUND {
@@ -369,9 +370,10 @@ impl History {
             },
             configuration: next,
         };
-        let is_accepted = match self.weakenings.activates_with_any_quorum {
-            true => ready.len() >= get_quorum(package.configuration.change.members.len()),
-            false => package.verify(&self.current).is_ok(),
+        let is_accepted = if self.weakenings.activates_with_any_quorum {
+            ready.len() >= get_quorum(package.configuration.change.members.len())
+        } else {
+            package.verify(&self.current).is_ok()
         };
         is_accepted.then_some(package)
     }
@@ -419,12 +421,13 @@ impl History {
                 None => secret_count > 0,
             }
         };
-        match self.members[self.hostile_count..]
+        if self.members[self.hostile_count..]
             .iter()
             .any(has_retired_secret)
         {
-            true => Err(Violation::RetiredSecretRemains),
-            false => Ok(()),
+            Err(Violation::RetiredSecretRemains)
+        } else {
+            Ok(())
         }
     }
 

@@ -32,9 +32,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Prints `report`, then fails unless every transfer was acknowledged.
 pub fn print_report(report: &Report, is_json: bool) -> Result<()> {
-    match is_json {
-        true => print_json(report)?,
-        false => print_line(report)?,
+    if is_json {
+        print_json(report)?
+    } else {
+        print_line(report)?
     }
     let missing_count = report.submitted - report.acknowledged;
     ensure!(

@@ -56,15 +56,16 @@ impl Request {
 
     pub fn run_submit(&self, network: &TestNetwork, account: &Account, flags: &str) -> Answer {
         let (reference, amount) = (&self.reference, self.amount.unwrap());
-        let command = match self.is_batch {
-            true => account.write_csv(
+        let command = if self.is_batch {
+            account.write_csv(
                 network,
                 &format!("{HEADER}{reference},KEY,{amount},EUR,{reference}"),
-            ),
-            false => format!(
+            )
+        } else {
+            format!(
                 "{} --memo {reference}",
                 account.format_single(reference, amount)
-            ),
+            )
         };
         let output = network.run_client(&format!("{command} {flags} --json"));
         let error = String::from_utf8_lossy(&output.stderr);

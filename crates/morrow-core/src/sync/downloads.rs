@@ -1,0 +1,328 @@
+//! Runs the downloads of durable blocks in parallel, and assigns peers to them.
+//!
+//! Blocks are applied in order, so one unanswered request holds up all the others. An overdue
+//! request is therefore hedged with other peers long before it times out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use morrow_types::{
+    BlockBody, BlockChunk, CertifiedHeader, ClockState, DurableBlock, Height, Message, Network,
+    Offense, ValidatorIndex,
+};
+
+use super::download::{Download, Failure, MAX_PARTIAL_COPIES, Step, Timeouts};
+use super::download_limit::DownloadLimit;
+use super::header_filter::HeaderFilter;
+use super::jobs::{start_body_check, start_header_check};
+
+use crate::fetch::{Sources, list_reachable_peers};
+use crate::io::{Context, Timer};
+use crate::pacemaker::delays::{DOWNLOAD_RETRY_DELAY, MAX_FETCH_TIMEOUT, ROUND_TRIP};
+
+/// How many attempts the first unfinished block, which is *urgent*, gets at the pace of the hedge
+/// delay. Further ones start singly, once every open request has stalled.
+const MAX_URGENT_ATTEMPTS: usize = MAX_PARTIAL_COPIES;
+/// The limit on parallel attempts for each other block.
+const MAX_ATTEMPTS: usize = 2;
+/// The limits on finished blocks that wait for an earlier one while other downloads replace them.
+const MAX_BUFFERED_COUNT: usize = 48;
+const MAX_BUFFERED_BYTES: u64 = 64 << 20;
+
+pub(crate) struct Downloads {
+    downloads: BTreeMap<Height, Download>,
+    network: Network,
+    sources: Sources,
+    limit: DownloadLimit,
+    /// The block that starts the current epoch, which needs no peer.
+    pub(crate) handover: Option<Arc<DurableBlock>>,
+    pub(crate) filter: HeaderFilter,
+}
+
+impl Downloads {
+    pub(crate) fn new(network: &Network) -> Self {
+        Self {
+            downloads: BTreeMap::new(),
+            network: *network,
+            sources: Sources::for_blocks(network),
+            limit: DownloadLimit::default(),
+            handover: None,
+            filter: HeaderFilter::default(),
+        }
+    }
+
+    pub(crate) fn has_above(&self, height: Height) -> bool {
+        self.downloads
+            .last_key_value()
+            .is_some_and(|(last, _)| *last > height)
+    }
+
+    /// Counts the finished blocks above `height` that fit the reorder buffer. The caller adds as many
+    /// downloads, so that the link does not idle while one request is unanswered.
+    pub(crate) fn count_buffered(&self, height: Height) -> usize {
+        let downloads = self.downloads.range(height.plus(1)..);
+        let blocks = downloads.filter_map(|(_, download)| download.block.as_ref());
+        let mut byte_count = 0;
+        let buffered = blocks.take(MAX_BUFFERED_COUNT).take_while(|block| {
+            byte_count += block.certified.header.transfer_bytes;
+            byte_count <= MAX_BUFFERED_BYTES
+        });
+        buffered.count()
+    }
+
+    pub(crate) fn get_failure_count(&self, height: Height) -> u32 {
+        self.downloads
+            .get(&height)
+            .map_or(0, |download| download.failure_count)
+    }
+
+    /// Counts the failures that were answers, and so have another cause than a full link.
+    pub(crate) fn count_failed_answers(&self, height: Height) -> u32 {
+        (self.downloads.get(&height)).map_or(0, |it| it.failure_count - it.timeout_count)
+    }
+
+    pub(crate) fn get_verified_header(&self, height: Height) -> Option<CertifiedHeader> {
+        self.downloads.get(&height)?.verified
+    }
+
+    /// Restores evicted recoveries if the block that lists them has arrived.
+    fn restore_recoveries(&mut self) {
+        let recoveries = &mut self.filter.recoveries;
+        if let Some(height) = recoveries.find_first_listed_height()
+            && let Some(block) = self.downloads.get(&height).and_then(|it| it.block.as_ref())
+        {
+            recoveries.restore_evicted(
+                &ClockState::decode(&self.network, &block.lane_indexes).recoveries,
+            );
+        }
+    }
+
+    /// Restarts the downloads whose header the filter has rejected since it arrived.
+    fn restart_abandoned(&mut self) {
+        for download in self.downloads.values_mut() {
+            if !download.is_checking()
+                && (download.verified).is_some_and(|block| {
+                    self.filter
+                        .is_abandoned(&self.network, &block.header, &download.lane_indexes)
+                })
+            {
+                *download = Download::default();
+            }
+        }
+    }
+
+    /// Removes and returns a finished block whose height passes `is_next`.
+    pub(crate) fn take_block(
+        &mut self,
+        is_next: impl Fn(Height) -> bool,
+    ) -> Option<Arc<DurableBlock>> {
+        self.restore_recoveries();
+        self.restart_abandoned();
+        let mut finished = self.downloads.extract_if(.., |height, download| {
+            download.block.is_some() && is_next(*height) && !self.filter.is_unidentified(*height)
+        });
+        finished.next()?.1.block
+    }
+
+    /// Makes `heights`, most urgent first, the set of downloads, and takes the steps that are due.
+    /// Returns the heights for which every reachable peer has just failed, with the refusal counts.
+    pub(crate) fn update(
+        &mut self,
+        io: &mut Context,
+        heights: &[Height],
+        may_start: bool,
+    ) -> Vec<(Height, usize)> {
+        // A job's result must find the download that started it.
+        self.downloads
+            .retain(|height, download| heights.contains(height) || download.is_checking());
+        let (mut refusals, mut is_urgent) = (Vec::new(), true);
+        for &height in heights {
+            // A lower limit only delays starts, so that no received chunk is discarded.
+            let running = self
+                .downloads
+                .values()
+                .filter(|it| it.block.is_none() && it.iter_peers().len() > 0);
+            if may_start && (is_urgent || running.count() < self.limit.get_count()) {
+                let download = self.downloads.entry(height).or_default();
+                if let Some(block) = self
+                    .handover
+                    .as_ref()
+                    .filter(|block| block.certified.header.height == height)
+                    // Otherwise each restart of the download would reset the failures that cause a jump.
+                    .filter(|block| {
+                        let header = &block.certified.header;
+                        !(self.filter).is_abandoned(&self.network, header, &block.lane_indexes)
+                    })
+                {
+                    (download.verified, download.block) =
+                        (Some(block.certified), Some(Arc::clone(block)));
+                    download.lane_indexes.clone_from(&block.lane_indexes);
+                }
+            }
+            self.run_steps(io, height, is_urgent);
+            if self.is_attempt_due(io, height, is_urgent) {
+                let refusal_count = self.start_attempts(io, height, is_urgent);
+                if refusal_count.is_some_and(|count| count + 1 >= io.network.quorum)
+                    && self.filter.recoveries.find_first_listed_height() == Some(height)
+                {
+                    self.filter.unavailable_height = Some(height);
+                }
+                refusals.extend(refusal_count.map(|count| (height, count)));
+                self.run_steps(io, height, is_urgent);
+            }
+            is_urgent &=
+                (self.downloads.get(&height)).is_none_or(|download| download.block.is_some());
+        }
+        refusals
+    }
+
+    /// Answers that take longer than a round trip wait for this validator's link. Quick hedges would
+    /// then only add duplicates to that queue.
+    fn is_link_full(&self, io: &Context) -> bool {
+        self.sources.is_slower_than(io.get_delay(ROUND_TRIP))
+    }
+
+    fn run_steps(&mut self, io: &mut Context, height: Height, is_urgent: bool) {
+        let is_link_full = self.is_link_full(io);
+        let Some(download) = self.downloads.get_mut(&height) else {
+            return;
+        };
+        let timeouts = Timeouts {
+            hedge: if is_urgent && !is_link_full {
+                self.sources.get_hedge_delay()
+            } else {
+                self.sources.get_background_hedge_delay()
+            },
+            chunk: (self.sources.get_background_hedge_delay()).max(io.get_delay(MAX_FETCH_TIMEOUT)),
+            is_repeated: is_urgent,
+        };
+        while let Some((peer, step)) = download.poll_step(io.now, timeouts, |time| {
+            io.poll_timer(Timer::Download, time)
+        }) {
+            match step {
+                Step::Request { position } | Step::Repeat { position } => {
+                    io.send(peer, Message::GetBlock { height, position })
+                }
+                Step::CheckHeader(certified) => start_header_check(io, *certified),
+                Step::CheckBody(certified, chunks) => {
+                    start_body_check(io, certified.header, chunks);
+                }
+                Step::ReportFailure(Failure::Invalid) => {
+                    io.blame(peer, Offense::InvalidBlock);
+                    self.sources.record_failure(peer);
+                }
+                Step::ReportOverdue | Step::ReportFailure(_) => self.sources.record_failure(peer),
+            }
+        }
+    }
+
+    /// Until a chunk has arrived, the hedge delay may be far too short for this validator's link,
+    /// so only the urgent block is hedged.
+    fn is_attempt_due(&self, io: &mut Context, height: Height, is_urgent: bool) -> bool {
+        let max_count = match (is_urgent, self.sources.has_samples()) {
+            (true, _) => MAX_URGENT_ATTEMPTS,
+            (false, true) => MAX_ATTEMPTS,
+            (false, false) => 1,
+        };
+        self.downloads.get(&height).is_some_and(|download| {
+            let delay = io.get_delay(DOWNLOAD_RETRY_DELAY) * download.round_count.min(10).pow(2);
+            let mut due_at = download.failed_at + delay;
+            let is_at_limit = download.iter_peers().len() >= max_count;
+            // Honest peers that lack the block refuse at once, so silent peers end up with all the
+            // attempts. Their timeouts are long, because the link of this validator may be slow.
+            if let Some(requested_at) = download.get_latest_request_time().filter(|_| is_at_limit) {
+                due_at = due_at.max(requested_at + self.sources.get_stall_timeout());
+            }
+            download.needs_attempt()
+                && (is_urgent || !is_at_limit)
+                && io.poll_timer(Timer::Download, due_at)
+        })
+    }
+
+    /// Adds an attempt, or two to hedge an urgent block. Returns the refusal count if a round ended.
+    fn start_attempts(
+        &mut self,
+        io: &mut Context,
+        height: Height,
+        is_urgent: bool,
+    ) -> Option<usize> {
+        let mut open_counts = vec![0; io.network.validator_count];
+        for peer in self.downloads.values().flat_map(Download::iter_peers) {
+            open_counts[peer.as_usize()] += 1;
+        }
+        let is_link_full = self.is_link_full(io);
+        let download = self.downloads.get_mut(&height)?;
+        let attempt_count = download.iter_peers().len();
+        let mut peers = list_reachable_peers(io, None);
+        // Every open attempt is overdue, and its peer must not hold up the next round until it times out.
+        peers.retain(|peer| download.iter_peers().all(|other| other != *peer));
+        let is_round_over = !peers.is_empty()
+            && (peers.iter()).all(|peer| download.failed_peers.contains(*peer))
+            && (attempt_count == 0 || is_urgent);
+        let refusal_count = is_round_over.then(|| download.finish_round());
+        peers.retain(|peer| !download.failed_peers.contains(*peer));
+        // A second request to a slow peer would wait for the first, or be dropped.
+        let is_idle = |peer: &ValidatorIndex| open_counts[peer.as_usize()] == 0;
+        if is_link_full && peers.iter().any(is_idle) {
+            peers.retain(is_idle);
+        }
+
+        let count = if is_urgent && attempt_count > 0 {
+            MAX_URGENT_ATTEMPTS
+                .saturating_sub(attempt_count)
+                .clamp(1, 2)
+        } else {
+            1
+        };
+        for _ in 0..count {
+            if let Some(peer) = self.sources.take_best_peer(io, &mut peers, &open_counts) {
+                download.add_attempt(peer);
+            }
+        }
+        refusal_count
+    }
+
+    /// Returns whether the chunk's block is being downloaded.
+    pub fn receive_chunk(
+        &mut self,
+        io: &Context,
+        from: ValidatorIndex,
+        chunk: Arc<BlockChunk>,
+    ) -> bool {
+        let Some(download) = self.downloads.get_mut(&chunk.certified.header.height) else {
+            return false;
+        };
+        let byte_count = chunk.transfers.as_bytes().len();
+        if self
+            .filter
+            .is_abandoned(&self.network, &chunk.certified.header, &chunk.lane_indexes)
+        {
+            download.receive_refusal(from);
+        } else if let Some(requested_at) = download.receive_chunk(from, chunk) {
+            let elapsed = io.now - requested_at;
+            self.sources.record_answer(from, elapsed);
+            self.limit.record_chunk(io, byte_count, elapsed);
+        }
+        true
+    }
+
+    /// Returns whether the block at `height` is being downloaded.
+    pub fn receive_unavailable(&mut self, from: ValidatorIndex, height: Height) -> bool {
+        let download = self.downloads.get_mut(&height);
+        download
+            .map(|download| download.receive_refusal(from))
+            .is_some()
+    }
+
+    pub fn complete_header(&mut self, height: Height, is_valid: bool) {
+        if let Some(download) = self.downloads.get_mut(&height) {
+            download.complete_header(is_valid);
+        }
+    }
+
+    pub fn complete_body(&mut self, height: Height, body: Option<BlockBody>) {
+        if let Some(download) = self.downloads.get_mut(&height) {
+            download.complete_body(body);
+        }
+    }
+}

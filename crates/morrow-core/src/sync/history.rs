@@ -1,0 +1,268 @@
+//! The blocks below the durable height that storage lacks, and whether peers can supply them.
+//!
+//! A missing range is fetched downward. A peer that refuses its last block names the highest lower
+//! block that it holds, which is fetched once a quorum lacks the last one, and splits the range. A
+//! peer's store can have any gaps, so only such an answer shows that the peer lacks a whole range.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use morrow_types::{Height, Inventory, Network, ValidatorIndex};
+use rangemap::RangeInclusiveSet;
+
+/// A block stays in the fetch list for this many failures in a row, so that its backoff applies.
+const FAILURES_PER_TURN: u32 = 4;
+
+/// The highest block that one peer claims, up to the end of a missing range.
+#[derive(Default)]
+struct HeldClaim {
+    height: u64,
+    /// How often the peer has not supplied the block that it named.
+    failure_count: u32,
+}
+
+/// The answers to the requests for the last block of a missing range.
+#[derive(Default)]
+struct Refusals {
+    claims: BTreeMap<ValidatorIndex, HeldClaim>,
+    /// How often every reachable peer was asked.
+    round_count: u32,
+    /// How many peers refused in the latest of those rounds.
+    peer_count: usize,
+}
+
+impl Refusals {
+    /// Returns whether `peer_count` peers have just refused, and hold nothing from `first_height` on.
+    fn excludes_range(&self, first_height: u64, peer_count: usize) -> bool {
+        let lower_claims = (self.claims.values()).filter(|claim| claim.height < first_height);
+        self.peer_count >= peer_count && lower_claims.count() >= peer_count
+    }
+
+    /// Returns whether this validator and the peers that have just refused are a `quorum`.
+    fn has_quorum(&self, quorum: usize) -> bool {
+        self.peer_count + 1 >= quorum
+    }
+
+    fn iter_claims_from(&self, first_height: u64) -> impl Iterator<Item = &HeldClaim> {
+        (self.claims.values()).filter(move |claim| claim.height >= first_height)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// What storage last reported.
+    pub inventory: Arc<Inventory>,
+    missing: RangeInclusiveSet<u64>,
+    /// The data log counts of fetched blocks that are not yet synced.
+    unsynced: VecDeque<u64>,
+    /// By the last height of a missing range.
+    refusals: BTreeMap<u64, Refusals>,
+    pruned: RangeInclusiveSet<u64>,
+}
+
+fn count_heights(range: &RangeInclusive<u64>) -> u64 {
+    range.end() - range.start() + 1
+}
+
+impl History {
+    /// A fetched block counts until it is synced.
+    pub fn count_missing(&self) -> u64 {
+        self.missing.iter().map(count_heights).sum::<u64>() + self.unsynced.len() as u64
+    }
+
+    /// Iterates over the missing ranges that no reachable peer supplied, and that a quorum lacks. This
+    /// validator is one of that quorum. Each other peer gets one attempt to supply a block that it
+    /// names, so that false claims cannot delay the result for long.
+    fn iter_unavailable(&self, network: &Network) -> impl Iterator<Item = &RangeInclusive<u64>> {
+        let unavailable = self.iter_refused().filter(|(range, refusals)| {
+            refusals.excludes_range(*range.start(), network.quorum - 1)
+                && (refusals.iter_claims_from(*range.start())).all(|claim| claim.failure_count > 0)
+        });
+        unavailable.map(|(range, _)| range)
+    }
+
+    pub fn count_unavailable(&self, network: &Network) -> u64 {
+        self.iter_unavailable(network).map(count_heights).sum()
+    }
+
+    /// Returns the unavailable and the pruned heights, as ascending ranges that do not touch.
+    pub fn list_unavailable_gaps(&self, network: &Network) -> Vec<RangeInclusive<Height>> {
+        let mut gaps = self.pruned.clone();
+        gaps.extend(self.iter_unavailable(network).cloned());
+        Vec::from_iter(
+            gaps.iter()
+                .map(|gap| Height(*gap.start())..=Height(*gap.end())),
+        )
+    }
+
+    /// Returns whether every missing block is unavailable, so that waiting would add none.
+    pub fn is_complete(&self, network: &Network) -> bool {
+        self.count_missing() == self.count_unavailable(network)
+    }
+
+    pub fn get_pruned_count(&self) -> u64 {
+        self.pruned.iter().map(count_heights).sum()
+    }
+
+    pub fn has_refusals(&self) -> bool {
+        !self.refusals.is_empty()
+    }
+
+    /// Call when the members change, because only the refusals of current members count.
+    pub(crate) fn clear_refusals(&mut self) {
+        self.refusals.clear();
+    }
+
+    pub fn add_missing(&mut self, heights: RangeInclusive<Height>) {
+        if !heights.is_empty() {
+            self.missing.insert(heights.start().0..=heights.end().0);
+            (self.refusals).retain(|height, _| !self.missing.contains(&(height + 1)));
+        }
+    }
+
+    pub(crate) fn is_missing(&self, height: Height) -> bool {
+        self.missing.contains(&height.0)
+    }
+
+    /// Returns whether the block at `height` must wait for its successor, which names its digest.
+    /// It does not if a `quorum` lacks the last block of its range, which breaks the hash chain.
+    pub(crate) fn awaits_successor(&self, Height(height): Height, quorum: usize) -> bool {
+        self.missing.get(&(height + 1)).is_some_and(|range| {
+            !self
+                .refusals
+                .get(range.end())
+                .is_some_and(|it| it.has_quorum(quorum))
+        })
+    }
+
+    /// Records that the block at `height` is safe once `write_count` data records are synced.
+    pub(crate) fn record_write(&mut self, height: Height, write_count: u64) {
+        self.remove_missing(height.0..=height.0);
+        self.unsynced.push_back(write_count);
+    }
+
+    pub(crate) fn record_sync(&mut self, synced_count: u64) {
+        self.unsynced.retain(|count| *count > synced_count);
+    }
+
+    /// Stops fetching the blocks up to `height`, which are past this validator's retention. Storage
+    /// keeps the `pinned` ones in any case.
+    pub(crate) fn expire_through(&mut self, height: Height, pinned: &RangeInclusiveSet<u64>) {
+        for heights in pinned.gaps(&(0..=height.0)) {
+            self.remove_missing(heights);
+        }
+    }
+
+    fn remove_missing(&mut self, heights: RangeInclusive<u64>) {
+        (self.refusals).retain(|height, _| !heights.contains(height));
+        self.missing.remove(heights);
+    }
+
+    /// Returns the last height and the refusals of the missing range with `height`.
+    fn get_refusals_mut(&mut self, height: u64) -> Option<(u64, &mut Refusals)> {
+        let last_height = *self.missing.get(&height)?.end();
+        Some((last_height, self.refusals.entry(last_height).or_default()))
+    }
+
+    /// Records that `peer` has refused `height`, and holds no block between `held_height` and it.
+    pub(crate) fn record_held_height(
+        &mut self,
+        peer: ValidatorIndex,
+        Height(height): Height,
+        Height(held_height): Height,
+    ) {
+        if let Some((last_height, refusals)) = self.get_refusals_mut(height) {
+            let claim = if height == last_height {
+                Some(refusals.claims.entry(peer).or_default())
+            } else {
+                (refusals.claims.get_mut(&peer)).filter(|claim| claim.height == height)
+            };
+            if let Some(claim) = claim {
+                // A changed claim counts too, or a peer could avoid every attempt.
+                let has_failed =
+                    claim.height == height || ![0, held_height].contains(&claim.height);
+                claim.failure_count = claim.failure_count.saturating_add(has_failed.into());
+                claim.height = held_height.min(height);
+            }
+        }
+    }
+
+    /// Records that every reachable peer was asked for `height`, and that `peer_count` refused.
+    pub(crate) fn record_refusals(&mut self, Height(height): Height, peer_count: usize) {
+        let Some((last_height, refusals)) = self.get_refusals_mut(height) else {
+            return;
+        };
+        if height == last_height {
+            refusals.round_count = refusals.round_count.saturating_add(1);
+            refusals.peer_count = peer_count;
+        }
+        for claim in (refusals.claims.values_mut()).filter(|claim| claim.height == height) {
+            claim.failure_count = claim.failure_count.saturating_add(1);
+        }
+    }
+
+    /// Iterates, highest first, over the missing ranges whose last block no reachable peer supplied.
+    fn iter_refused(&self) -> impl Iterator<Item = (&RangeInclusive<u64>, &Refusals)> {
+        (self.refusals.iter().rev())
+            .filter(|(_, refusals)| refusals.round_count > 0)
+            .filter_map(|(height, refusals)| Some((self.missing.get(height)?, refusals)))
+    }
+
+    /// Counts the blocks that `peer_count` peers lack as pruned instead of missing.
+    pub fn abandon_refused(&mut self, peer_count: usize) {
+        let excluded = (self.iter_refused())
+            .filter(|(range, refusals)| refusals.excludes_range(*range.start(), peer_count));
+        for range in Vec::from_iter(excluded.map(|(range, _)| range.clone())) {
+            self.pruned.insert(range.clone());
+            self.remove_missing(range);
+        }
+    }
+
+    /// Returns up to `count` heights to fetch, those with the fewest failures first. Refused ones
+    /// stay in the list, because a peer may return.
+    pub(crate) fn list_next_heights(&self, count: usize, quorum: usize) -> Vec<Height> {
+        let is_new = |range: &&RangeInclusive<u64>| {
+            (self.refusals.get(range.end())).is_none_or(|refusals| refusals.round_count == 0)
+        };
+        let new_ranges = self.missing.iter().rev().filter(is_new);
+        let new_heights = new_ranges.flat_map(|range| range.clone().rev());
+        let mut candidates = Vec::from_iter(new_heights.take(count).map(|height| (0, height)));
+        for (range, refusals) in self.iter_refused() {
+            if refusals.has_quorum(quorum) {
+                let claims = refusals.iter_claims_from(*range.start());
+                candidates.extend(claims.map(|claim| (claim.failure_count, claim.height)));
+            }
+            candidates.push((refusals.round_count, *range.end()));
+        }
+        candidates.sort_by_key(|(failure_count, _)| failure_count.div_ceil(FAILURES_PER_TURN));
+        let mut listed = BTreeSet::new();
+        let heights = candidates.into_iter().map(|(_, height)| Height(height));
+        (heights.filter(|height| listed.insert(*height)).take(count)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expiry_keeps_pinned_blocks_in_the_fetch_list() {
+        let mut history = History::default();
+        history.add_missing(Height(1)..=Height(9));
+        history.expire_through(Height(8), &RangeInclusiveSet::from_iter([3..=4]));
+        assert_eq!(history.list_next_heights(12, 3), [9, 4, 3].map(Height));
+    }
+
+    #[test]
+    fn refused_ranges_do_not_keep_lower_ones_from_being_fetched() {
+        let mut history = History::default();
+        for height in [10, 20, 30].map(Height) {
+            history.add_missing(height..=height);
+        }
+        for height in [20, 30].map(Height) {
+            history.record_refusals(height, 2);
+        }
+        assert_eq!(history.list_next_heights(2, 3), [10, 30].map(Height));
+    }
+}

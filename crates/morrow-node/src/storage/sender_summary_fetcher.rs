@@ -1,0 +1,230 @@
+//! Fetches the sender index of blocks that this validator never stored, as after a wipe.
+//!
+//! Without it, the validator cannot confirm that a new or idle key has no transfer in those blocks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, Sender};
+use morrow_storage::{BlockReader, FetchedRun, SenderIndexer, StorageError};
+use morrow_types::{
+    Envelope, MAX_PAGE_SENDER_SUMMARIES, MemberId, Message, SENDER_PREFIX_END, SenderSummaryPage,
+    SenderSummaryQuery, get_fault_count,
+};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::lock::Mutex;
+use crate::peer::{Destination, MeshHandle};
+use crate::snapshot::SnapshotCell;
+use crate::threads::{Supervisor, ThreadClass};
+
+/// The time between queries to two peers, which limits the answers to 1.6 MB/s.
+const QUERY_INTERVAL: Duration = Duration::from_millis(10);
+/// How many such intervals pass between the last query of a round and its repetition.
+const RETRY_INTERVAL_COUNT: usize = 100;
+/// It exceeds the time for which a peer ignores queries after its costliest page.
+const FIRST_PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A timeout discards the earlier pages, so this one outlasts the restart of a peer.
+const NEXT_PAGE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The open query, and each peer's answer to it.
+#[derive(Default)]
+struct Answers {
+    query: SenderSummaryQuery,
+    pages: BTreeMap<MemberId, Arc<SenderSummaryPage>>,
+}
+
+/// Takes the answers from the consensus thread.
+#[derive(Clone, Default)]
+pub struct SenderSummaryInbox(Arc<Mutex<Answers>>);
+
+impl SenderSummaryInbox {
+    pub fn receive_page(&self, peer: MemberId, page: &Arc<SenderSummaryPage>) {
+        let mut answers = self.0.lock();
+        if page.query == answers.query
+            && !answers.pages.contains_key(&peer)
+            && page.is_well_formed()
+        {
+            answers.pages.insert(peer, page.clone());
+        }
+    }
+}
+
+/// The indexer's end of the thread that fetches. A download can take hours, and must not delay it.
+pub struct SenderSummaryFetcher {
+    gaps: Sender<Vec<Range<u64>>>,
+    runs: Receiver<FetchedRun>,
+}
+
+impl SenderSummaryFetcher {
+    pub fn spawn(
+        supervisor: &Supervisor,
+        blocks: BlockReader,
+        snapshot: SnapshotCell,
+        control: MeshHandle,
+    ) -> Result<(Self, SenderSummaryInbox)> {
+        // Without buffers, the indexer has adopted a run before it lists the next gaps.
+        let (gaps, gap_receiver) = crossbeam_channel::bounded::<Vec<_>>(0);
+        let (run_sender, runs) = crossbeam_channel::bounded(0);
+        let inbox = SenderSummaryInbox::default();
+        let mut download = Download {
+            blocks,
+            snapshot,
+            control,
+            inbox: inbox.clone(),
+            max_height_count: u64::MAX,
+        };
+        supervisor.spawn("summary-fetch", ThreadClass::Background, move || {
+            loop {
+                if let Some(run) = download.fetch_next_run(&gap_receiver.recv()?) {
+                    run_sender.send(run)?;
+                }
+            }
+        })?;
+        Ok((Self { gaps, runs }, inbox))
+    }
+
+    /// Gives `indexer` a finished run, and starts the next download unless one is running.
+    pub fn exchange_runs(&self, indexer: &mut SenderIndexer) {
+        if let Ok(run) = self.runs.try_recv() {
+            indexer.adopt_run(run);
+        }
+        self.gaps.try_send(indexer.list_gaps()).ok();
+    }
+}
+
+struct Download {
+    blocks: BlockReader,
+    snapshot: SnapshotCell,
+    control: MeshHandle,
+    inbox: SenderSummaryInbox,
+    /// It halves after a failure, because peers ignore a query that spans too many of their runs.
+    max_height_count: u64,
+}
+
+impl Download {
+    fn fetch_next_run(&mut self, gaps: &[Range<u64>]) -> Option<FetchedRun> {
+        let heights = self.choose_heights(gaps.choose(&mut rand::rng())?)?;
+        let (first_height, last_height) = (heights.start, heights.end - 1);
+        let height_count = heights.end - heights.start;
+        let result = self.fetch_run(heights);
+        match &result {
+            Ok(_) => {
+                tracing::info!(
+                    first_height,
+                    last_height,
+                    "fetched the sender index of absent blocks"
+                );
+                self.max_height_count = self.max_height_count.saturating_mul(2);
+            }
+            Err(error) => {
+                tracing::warn!(first_height, last_height, %error, "cannot fetch the sender index of absent blocks; retrying");
+                self.max_height_count = if height_count > 1 {
+                    height_count / 2
+                } else {
+                    u64::MAX
+                };
+            }
+        }
+        result.ok()
+    }
+
+    /// Returns the highest part of `gap` that f + 1 peers claim, unless its blocks may still arrive.
+    fn choose_heights(&self, gap: &Range<u64>) -> Option<Range<u64>> {
+        let status = &self.snapshot.get().status;
+        let Range { start, end } = status.find_fetchable_index(gap)?;
+        let first_height = start.max(end.saturating_sub(self.max_height_count));
+        status.has_history.then_some(first_height..end)
+    }
+
+    fn fetch_run(&self, heights: Range<u64>) -> Result<FetchedRun, StorageError> {
+        let mut query = SenderSummaryQuery {
+            heights: heights.clone(),
+            first_prefix: 0,
+        };
+        let mut remaining = Vec::new().into_iter();
+        let sender_summaries = std::iter::from_fn(|| {
+            while remaining.len() == 0 && query.first_prefix < SENDER_PREFIX_END {
+                let Some(page) = self.fetch_page(&query) else {
+                    return Some(Err(StorageError::Io {
+                        operation: "fetch",
+                        file: "the sender index".to_owned(),
+                        cause: io::Error::other("too few peers have sent matching pages"),
+                    }));
+                };
+                (query.first_prefix, remaining) =
+                    (page.end_prefix, page.sender_summaries.into_iter());
+            }
+            remaining.next().map(Ok)
+        });
+        self.blocks
+            .write_sender_summaries(heights, sender_summaries)
+    }
+
+    fn fetch_page(&self, query: &SenderSummaryQuery) -> Option<SenderSummaryPage> {
+        *self.inbox.0.lock() = Answers {
+            query: query.clone(),
+            pages: BTreeMap::new(),
+        };
+        let timeout = match query.first_prefix {
+            0 => FIRST_PAGE_TIMEOUT,
+            _ => NEXT_PAGE_TIMEOUT,
+        };
+        let started_at = Instant::now();
+        std::iter::from_fn(|| (started_at.elapsed() < timeout).then(|| self.run_round(query)))
+            .flatten()
+            .next()
+    }
+
+    /// Asks the peers that have not answered. Liars can shorten a page, so only a full one ends the
+    /// round early.
+    fn run_round(&self, query: &SenderSummaryQuery) -> Option<SenderSummaryPage> {
+        let status = &self.snapshot.get().status;
+        let mut peers = status.members.clone();
+        peers.retain(|peer| *peer != status.index && !self.inbox.0.lock().pages.contains_key(peer));
+        peers.shuffle(&mut rand::rng());
+        let message = Envelope::new(0, Message::GetSenderSummaries(Arc::new(query.clone())));
+        let is_full = |page: &SenderSummaryPage| {
+            page.end_prefix == SENDER_PREFIX_END
+                || page.sender_summaries.len() >= MAX_PAGE_SENDER_SUMMARIES / 2
+        };
+        let mut combined_count = 0;
+        for index in 0..peers.len() + RETRY_INTERVAL_COUNT {
+            if let Some(peer) = peers.get(index) {
+                self.control.send(Destination::Peer(*peer), message.clone());
+                self.control.flush();
+            }
+            std::thread::sleep(QUERY_INTERVAL);
+            let page_count = self.inbox.0.lock().pages.len();
+            if page_count > std::mem::replace(&mut combined_count, page_count)
+                && let Some(page) = self.combine_answers().filter(is_full)
+            {
+                return Some(page);
+            }
+        }
+        self.combine_answers()
+    }
+
+    /// Only a validator that is caught up knows the members of which at most f are hostile.
+    fn combine_answers(&self) -> Option<SenderSummaryPage> {
+        let (answers, snapshot) = (self.inbox.0.lock().pages.clone(), self.snapshot.get());
+        let members = &snapshot.status.members;
+        let pages = Vec::from_iter(
+            members
+                .iter()
+                .filter_map(|member| Some(&**answers.get(member)?)),
+        );
+        let end_height = pages.first()?.query.heights.end;
+        let has_later_transfer = |prefix| self.blocks.has_indexed_transfer(prefix, end_height);
+        SenderSummaryPage::combine_pages(
+            &pages,
+            get_fault_count(members.len()) + 1,
+            has_later_transfer,
+        )
+        .filter(|_| snapshot.is_ready())
+    }
+}

@@ -1,0 +1,70 @@
+//! Tells damage to the state file from other failures.
+
+use morrow_types::Height;
+use rusqlite::{Error, ErrorCode};
+
+/// The context of every error that damage has caused.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is damaged. Replace it with a backup, or move it away and pass --adopt-state once; the log then supplies the payments that it lacks on this network"
+)]
+pub struct Damaged;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the network has replaced blocks that the state file has read, as after a restore of all validators, so the file may lack payments and report lost ones. Remove any node that still serves the lost blocks from the list, move the file away, and pass --adopt-state once to rebuild it from the log"
+)]
+pub struct LostBlocks;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the validators cannot confirm that the log still has the blocks that the state file has read, up to height {0}. If the network has lost blocks since, as after a restore of all validators, move the file away and pass --adopt-state once. Otherwise run `morrow reconcile` with an --archive of that height, or with --skip-pruned"
+)]
+pub struct UnconfirmedCursor(pub Height);
+
+/// Returns a [`Damaged`] error with `cause`.
+pub fn create_damage_error(cause: String) -> anyhow::Error {
+    anyhow::Error::msg(cause).context(Damaged)
+}
+
+/// Adds [`Damaged`] to the errors that SQLite returns for no intact file.
+pub fn classify_error(error: anyhow::Error) -> anyhow::Error {
+    let is_damage = error.downcast_ref().is_some_and(|error| match error {
+        Error::SqliteFailure(failure, _) | Error::SqlInputError { error: failure, .. } => matches!(
+            failure.code,
+            ErrorCode::DatabaseCorrupt
+                | ErrorCode::NotADatabase
+                | ErrorCode::ConstraintViolation
+                | ErrorCode::Unknown
+        ),
+        Error::QueryReturnedNoRows
+        | Error::QueryReturnedMoreThanOneRow
+        | Error::InvalidColumnType(..)
+        | Error::IntegralValueOutOfRange(..)
+        | Error::Utf8Error(..)
+        | Error::FromSqlConversionFailure(..) => true,
+        _ => false,
+    });
+    if is_damage && !error.is::<Damaged>() {
+        error.context(Damaged)
+    } else {
+        error
+    }
+}
+
+/// The copy of a transaction's error that each of its jobs gets.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct TransactionError {
+    message: String,
+    pub is_damage: bool,
+}
+
+impl From<&anyhow::Error> for TransactionError {
+    fn from(error: &anyhow::Error) -> Self {
+        Self {
+            message: format!("{error:#}"),
+            is_damage: error.is::<Damaged>() || error.is::<LostBlocks>(),
+        }
+    }
+}

@@ -1,0 +1,345 @@
+//! An account's durable record of references, in one SQLite file.
+
+mod blocking_condition;
+mod checkpointer;
+mod damage;
+mod entry;
+mod file;
+mod index;
+mod log_updates;
+mod migration;
+mod network_marker;
+mod read_ahead;
+mod receipts;
+mod summary;
+mod tables;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+pub(crate) use damage::{TransactionError, UnconfirmedCursor};
+pub use entry::Settlement;
+pub(crate) use entry::{Entry, KeyPrefix};
+use file::Database;
+use morrow_crypto::{PublicKey, SigningKey};
+use morrow_types::{LogHeader, Network, Receipt};
+use network_marker::NetworkMarker;
+pub(crate) use summary::{CompetingAttempt, find_branch_end};
+use summary::{NetworkState, Summary};
+pub(crate) use tables::Tables;
+use tokio::sync::{oneshot, watch};
+
+use crate::account::Account;
+use crate::spelling::{Resolution, name_entry, resolve_reference};
+use crate::{LogSpan, Reference};
+
+/// The most jobs that share one commit.
+const MAX_JOBS_PER_COMMIT: usize = 4096;
+const RECENT_FAILURE_DURATION: Duration = Duration::from_secs(10);
+
+/// Reports a job's result, once that of the commit is known.
+type Reply = Box<dyn FnOnce(&Result<()>)>;
+/// Runs in the transaction, or gets `None` if that has failed. Its own error fails the transaction.
+type Job = Box<dyn FnOnce(Option<&mut Tables>) -> (Reply, Result<()>) + Send>;
+
+/// An open record. Clones and tasks share it, and other processes can open the same file.
+#[derive(Clone)]
+pub struct StateFile {
+    pub(crate) account: Arc<Account>,
+    /// Whether a follower has reached the end of the log since the record was opened. It is here
+    /// because a service replaces its payer at each reload.
+    pub(crate) has_reached_head: Arc<AtomicBool>,
+    /// The time of the latest failed transaction.
+    failed_at: watch::Receiver<Option<Instant>>,
+    jobs: mpsc::Sender<Job>,
+    /// Dropped after `jobs`, whose closing ends the thread.
+    _thread: Arc<JoinOnDrop>,
+}
+
+struct JoinOnDrop(Option<JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        self.0.take().map(JoinHandle::join);
+    }
+}
+
+impl StateFile {
+    /// Creates the record of a key that was generated just now, and beside it a file with the
+    /// extension `network` that will name the network of its first use. Fails if `path` exists.
+    pub fn create(path: &Path, sender: &PublicKey) -> Result<()> {
+        let create = || {
+            ensure!(!path.try_exists()?, "it exists");
+            let mut summary = Summary::new(*sender);
+            summary.network_marker = Some(NetworkMarker::create(path, *sender)?);
+            file::create_database(path, &summary)
+        };
+        create().with_context(|| format!("cannot create state file {}", path.display()))
+    }
+
+    /// Opens the record of `key` for payments on `network`, and migrates an older format.
+    ///
+    /// With `is_adopted`, the user accepts a missing file, a copy of an unused one, or a copy in an
+    /// older format. Each may lack payments that the log cannot supply.
+    pub fn open(
+        path: &Path,
+        key: &SigningKey,
+        network: &Network,
+        is_adopted: bool,
+    ) -> Result<Self> {
+        let account = Arc::new(Account::new(key, network));
+        let description = format!("cannot use state file {}", path.display());
+        let file = Database::open(path, &account, is_adopted).map_err(damage::classify_error);
+        let file = file.context(description.clone())?;
+        let (jobs, queue) = mpsc::channel();
+        let (failures, failed_at) = watch::channel(None);
+        let thread = std::thread::Builder::new()
+            .name("record".to_owned())
+            .spawn({
+                let account = account.clone();
+                move || run_jobs(file, &account, &queue, &description, &failures)
+            })?;
+        Ok(Self {
+            account,
+            has_reached_head: Arc::default(),
+            failed_at,
+            jobs,
+            _thread: Arc::new(JoinOnDrop(Some(thread))),
+        })
+    }
+
+    /// Returns the account's public key.
+    pub fn get_sender(&self) -> PublicKey {
+        self.account.sender
+    }
+
+    /// Returns the network for which the record was opened.
+    pub fn get_network(&self) -> &Network {
+        &self.account.network
+    }
+
+    /// Returns the number of references that are paid on this network.
+    pub async fn count_paid_references(&self) -> Result<u64> {
+        self.execute(|tables| tables.get_paid_count()).await
+    }
+
+    /// Returns whether the file itself names the network on which it pays.
+    pub async fn has_network(&self) -> Result<bool> {
+        self.execute(|tables| Ok(tables.summary.current_network.is_some()))
+            .await
+    }
+
+    /// Returns whether a transaction has failed in the last few seconds. On a full disk a large one
+    /// fails while small ones still succeed.
+    pub fn has_recent_failure(&self) -> bool {
+        (self.failed_at.borrow()).is_some_and(|it| it.elapsed() < RECENT_FAILURE_DURATION)
+    }
+
+    /// Allows payments on this network, on the user's word that the record has every payment of
+    /// the networks that it used before.
+    pub async fn switch_network(&self) -> Result<()> {
+        self.execute(|tables| {
+            tables.adopt_network()?;
+            tables.set_current_network(tables.account.network.id)
+        })
+        .await
+    }
+
+    /// Allows payments although the log has transfers of the key whose random ids the record lacks,
+    /// on the user's word that they paid no reference.
+    pub async fn ignore_unknown_ids(&self) -> Result<()> {
+        self.execute(|tables| {
+            tables.summary.may_lack_random_ids = false;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Sets whether every process that reads this network's log into the file stores the receipts.
+    pub async fn set_receipt_storage(&self, stores_receipts: bool) -> Result<()> {
+        self.execute(move |tables| {
+            tables
+                .get_cursor()
+                .set_flag(summary::STORES_RECEIPTS, stores_receipts);
+            tables
+                .get_cursor()
+                .set_flag(summary::OMITS_RECEIPTS, !stores_receipts);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Removes the attempts that only blocks of `span` could order. The caller has imported it.
+    pub async fn expire_covered_attempts(&self, span: LogSpan) -> Result<()> {
+        self.execute(move |tables| {
+            for entry in tables.list_attempts()? {
+                if span.covers_id(&tables.account.network, &entry.id) {
+                    tables.remove_entry(&entry)?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Records a receipt that the caller has verified. Returns whether it settled a reference.
+    pub async fn add_receipt(&self, receipt: Receipt) -> Result<bool> {
+        file::check_sender(
+            &receipt.transfer.to_ref().get_sender(),
+            &self.account.sender,
+        )?;
+        self.execute(move |tables| {
+            let header = &receipt.certified.header;
+            tables.get_cursor().check_receipt_header(header)?;
+            tables.get_cursor().anchors.retain_last_transfer();
+            tables.put_receipt(&receipt)?;
+            let is_new = tables.settle_transfer(&receipt, false)?;
+            if is_new {
+                let anchors = &mut tables.get_cursor().anchors;
+                anchors.add_imported_block(header.height, header.timestamp_ms);
+            }
+            Ok(is_new)
+        })
+        .await
+    }
+
+    /// Forgets the attempt at `reference`, on the user's word that its id was not and will not be
+    /// ordered. Fails if the reference is paid or has no attempt.
+    pub async fn forget_attempt(&self, reference: Reference) -> Result<()> {
+        let message = format!("reference {reference} has no attempt with an unknown result");
+        let is_removed = self.execute(move |tables| match resolve_reference(tables, &reference)? {
+            Resolution::Found(entry, _) if entry.settlement.is_none() => {
+                tables.forget_attempt(entry).map(|()| true)
+            }
+            Resolution::OtherSpelling { other, .. } if other.settlement.is_none() => {
+                let attempts = tables
+                    .summary
+                    .competing_attempts
+                    .get_mut(other.id.as_bytes());
+                Ok(attempts.is_some_and(|it| it.remove(reference.as_str()).is_some()))
+            }
+            _ => Ok(false),
+        });
+        is_removed.await?.then_some(()).context(message)
+    }
+
+    /// Names a payment of unknown spelling, on the user's word that it paid exactly `reference`.
+    /// Fails if the reference has neither such a payment nor one of its own.
+    pub async fn confirm_spelling(&self, reference: Reference) -> Result<()> {
+        let message = format!("reference {reference} matches no payment of unknown spelling");
+        let is_paid = self.execute(move |tables| match resolve_reference(tables, &reference)? {
+            Resolution::UnknownSpelling(entry) => {
+                name_entry(tables, entry, &reference, false).map(|()| true)
+            }
+            Resolution::Found(entry, _) => Ok(entry.settlement.is_some()),
+            _ => Ok(false),
+        });
+        is_paid.await?.then_some(()).context(message)
+    }
+
+    /// Removes the attempts that are proven to have expired, and returns the references whose
+    /// result on this network is still unknown.
+    pub async fn remove_expired_attempts(&self) -> Result<Vec<Reference>> {
+        self.execute(|tables| {
+            let mut references = Vec::new();
+            for entry in tables.remove_expired_attempts()? {
+                let attempts = tables.summary.competing_attempts.get(entry.id.as_bytes());
+                references.extend(entry.reference);
+                references.extend(
+                    attempts
+                        .into_iter()
+                        .flatten()
+                        .map(|it| Reference(it.0.clone())),
+                );
+            }
+            Ok(references)
+        })
+        .await
+    }
+
+    /// Fails if one of the certified `headers` contradicts the blocks that the file has read. Unless
+    /// the error is [`UnconfirmedCursor`], every later transaction on this network then fails too.
+    pub(crate) async fn check_headers(&self, headers: Vec<LogHeader>) -> Result<()> {
+        self.check_cursor(move |cursor| headers.iter().try_for_each(|it| cursor.compare_header(it)))
+            .await
+    }
+
+    /// Fails, as does every later transaction on this network.
+    pub(crate) async fn report_lost_blocks(&self) -> Result<()> {
+        self.check_cursor(|cursor| {
+            cursor.set_flag(summary::HAS_LOST_BLOCKS, true);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn check_cursor(
+        &self,
+        check: impl FnOnce(&mut NetworkState) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        // An error of the job would roll the flag back.
+        let job =
+            self.execute(|tables| Ok((check(tables.get_cursor()), tables.check_lost_blocks())));
+        let (result, lost_blocks_result) = job.await?;
+        lost_blocks_result.map_err(|error| TransactionError::from(&error))?;
+        result
+    }
+
+    /// Runs `job` atomically, before all later jobs, even if nobody awaits it. The result comes once
+    /// its changes are durable. Concurrent jobs share a commit.
+    pub(crate) fn execute<
+        T: Send + 'static,
+        F: FnOnce(&mut Tables) -> Result<T> + Send + 'static,
+    >(
+        &self,
+        job: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let (sender, receiver) = oneshot::channel();
+        // If the thread has ended, the job is dropped, which `receiver` reports.
+        let _ = self.jobs.send(Box::new(move |tables| {
+            let mut value = None;
+            let result = tables.map(job).transpose().map(|it| value = it);
+            let reply = move |commit: &Result<()>| {
+                let commit = commit
+                    .as_ref()
+                    .map_err(|error| anyhow!(TransactionError::from(error)));
+                drop(sender.send(commit.and_then(|()| value.context("the job did not run"))));
+            };
+            (Box::new(reply), result)
+        }));
+        async { receiver.await.context("the record's thread has stopped")? }
+    }
+}
+
+fn run_jobs(
+    mut file: Database,
+    account: &Account,
+    queue: &mpsc::Receiver<Job>,
+    description: &str,
+    failures: &watch::Sender<Option<Instant>>,
+) {
+    while let Ok(first) = queue.recv() {
+        let jobs = std::iter::once(first).chain(queue.try_iter());
+        let mut jobs = Vec::from_iter(jobs.take(MAX_JOBS_PER_COMMIT)).into_iter();
+        let mut replies = Vec::new();
+        let result = file.run_transaction(account, |tables| {
+            jobs.try_for_each(|job| {
+                let (reply, result) = job(Some(tables));
+                replies.push(reply);
+                result
+            })
+        });
+        if result.is_err() {
+            failures.send_replace(Some(Instant::now()));
+        }
+        replies.extend(jobs.map(|job| job(None).0));
+        let result = result.with_context(|| description.to_owned());
+        replies.into_iter().for_each(|reply| reply(&result));
+    }
+}

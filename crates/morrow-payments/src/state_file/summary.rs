@@ -1,0 +1,350 @@
+//! The one row from which a transaction verifies everything else that it reads.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_crypto::{Digest, PublicKey};
+use morrow_types::{BranchPosition, Height, LogHeader, RecoveryHistory};
+use rangemap::RangeSet;
+use rusqlite::Connection;
+
+use super::damage::{UnconfirmedCursor, create_damage_error};
+use super::index::IndexRoot;
+use super::network_marker::NetworkMarker;
+
+/// Every process that reads the log must store the receipts, because it moves the cursor for a
+/// gateway too.
+pub(super) const STORES_RECEIPTS: u32 = 1;
+/// `blocks_since_timestamp` is valid.
+pub(super) const HAS_TIMESTAMP_HEIGHT: u32 = 2;
+/// A certified header has contradicted the blocks that the file has read.
+pub(super) const HAS_LOST_BLOCKS: u32 = 4;
+/// Format 4 did not record the block with `timestamp_ms`, which is assumed to be the last one read.
+pub(super) const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
+/// The file's gateway stores no receipts, so it needs none of another copy's payments either.
+pub(super) const OMITS_RECEIPTS: u32 = 16;
+
+/// Starts a row in which the fields with `borsh(skip)` precede the others. Format 4 lacks them.
+const EXTENSION_PREFIX: &[u8] = b"morrow/summary/5";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub sender: PublicKey,
+    pub(super) index_root: IndexRoot,
+    pub(super) next_row_id: u64,
+    /// The rows of unpaid attempts. It exposes a stale copy of a row that has since been paid.
+    #[borsh(serialize_with = "encode_rows", deserialize_with = "decode_rows")]
+    pub(super) attempt_rows: RangeSet<u64>,
+    /// By network number.
+    pub networks: Vec<NetworkState>,
+    /// The number of the only network on which the file may pay, once it has read a log.
+    pub current_network: Option<u32>,
+    /// Set if the key may have paid references under random ids that the file lacks, as formats 1
+    /// and 2 did. A transfer with an unknown random id then stops all payments.
+    pub may_lack_random_ids: bool,
+    /// Migrated `.pending` files: the ids of single payments without a reference, by their contents.
+    pub interrupted_payments: BTreeMap<[u8; 12], [u8; 16]>,
+    /// The spellings that were sent under the id of another spelling's attempt, by that id.
+    #[borsh(skip)]
+    pub competing_attempts: BTreeMap<[u8; 16], BTreeMap<Box<str>, CompetingAttempt>>,
+    /// Present from `StateFile::create` until the file has a network.
+    #[borsh(
+        serialize_with = "morrow_types::serialize_extension",
+        deserialize_with = "morrow_types::deserialize_extension"
+    )]
+    pub(super) network_marker: Option<NetworkMarker>,
+}
+
+/// The fields in which a spelling's attempt differs from the entry whose id it shares.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct CompetingAttempt {
+    pub digest: [u8; 16],
+    pub fingerprint: i64,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct NetworkState {
+    pub id: Digest,
+    /// The file has every payment in the blocks below this height.
+    pub next_height: Height,
+    /// The timestamp of one of those blocks, normally the last, or 0.
+    pub timestamp_ms: u64,
+    /// A set of the constants above.
+    pub(super) flags: u32,
+    /// The distance from the block with `timestamp_ms` to `next_height`.
+    pub(super) blocks_since_timestamp: u32,
+    /// A transfer of the key whose random id the file lacks.
+    pub unknown_id: Option<[u8; 16]>,
+    #[borsh(skip)]
+    pub anchors: Anchors,
+}
+
+/// What ties the file to one history of the log after the block with `timestamp_ms` is pruned.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Anchors {
+    /// The highest block in which the file has seen a transfer of the key, or 0.
+    pub last_transfer_height: Height,
+    /// The timestamp of that block, or 0 if it is unknown.
+    pub last_transfer_ms: u64,
+    /// The user has supplied or skipped the blocks below this height, so they need no confirmation.
+    pub trusted_height: Height,
+    /// The branch of the log, which each recovery starts, whose end the file has last reached.
+    pub branch_id: u64,
+    /// The most recoveries that the file has seen a block certify.
+    recoveries: RecoveryHistory,
+    /// The earliest timestamp of such a block. The abandoned blocks are older.
+    recovered_ms: u64,
+    /// The height and the digest of a block at which the cursor has stood, normally the last.
+    last_block: Option<(Height, Digest)>,
+    /// The height and the timestamp of each block that has supplied a payment offline, and has not
+    /// been compared with the log. Nothing links it to the cursor or to the last transfer.
+    /// The value is the id of a branch whose log has the block, so only a recovery that ends that
+    /// branch below the block's height can abandon it.
+    pub imported_blocks: BTreeMap<(Height, u64), u64>,
+}
+
+/// Returns the last height that the log with `recoveries` shares with the branch `branch_id`, or 0
+/// if that branch is not listed.
+pub fn find_branch_end(recoveries: &RecoveryHistory, branch_id: u64) -> Height {
+    let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX - 1)]);
+    branch_ends
+        .find(|it| recoveries.get_branch_id(*it) == branch_id)
+        .unwrap_or_default()
+}
+
+impl Anchors {
+    /// Returns the height above which `recoveries` have abandoned the file's blocks, unless it has
+    /// read them after the recovery.
+    pub fn find_branch_end(&self, recoveries: &RecoveryHistory) -> Height {
+        find_branch_end(recoveries, self.branch_id)
+    }
+
+    /// Adopts the branch of the block with `header`, which certifies `recoveries`.
+    pub fn set_branch(&mut self, header: &LogHeader, recoveries: RecoveryHistory) {
+        self.branch_id = recoveries.get_branch_id(header.height);
+        self.update_imported_branches(&recoveries);
+        if recoveries == self.recoveries {
+            self.recovered_ms = self.recovered_ms.min(header.timestamp_ms);
+        } else if !self.recoveries.extends_history(&recoveries) {
+            (self.recoveries, self.recovered_ms) = (recoveries, header.timestamp_ms);
+        }
+    }
+
+    /// Moves each imported block that `recoveries` keep to their latest branch, before a later block
+    /// evicts the id of the earlier one.
+    pub fn update_imported_branches(&mut self, recoveries: &RecoveryHistory) {
+        for ((height, _), branch_id) in &mut self.imported_blocks {
+            if *height <= find_branch_end(recoveries, *branch_id) {
+                *branch_id = recoveries.get_branch_id(Height(u64::MAX));
+            }
+        }
+    }
+
+    /// Adds the block of the last transfer to `imported_blocks`, before an import replaces it.
+    pub fn retain_last_transfer(&mut self) {
+        if self.last_transfer_ms > 0 && self.last_transfer_height >= self.trusted_height {
+            self.add_imported_block(self.last_transfer_height, self.last_transfer_ms);
+        }
+    }
+
+    /// Lists a block that no recovery before the file's branch has abandoned. An existing entry keeps
+    /// its branch, because the file may have adopted a later one without a check of that block.
+    pub fn add_imported_block(&mut self, height: Height, timestamp_ms: u64) {
+        (self.imported_blocks.entry((height, timestamp_ms))).or_insert(self.branch_id);
+    }
+
+    /// Returns whether a recovery that the file knows of may have abandoned a block of unknown branch.
+    fn may_be_abandoned(&self, height: Height, timestamp_ms: u64) -> bool {
+        let fork_height = self.recoveries.iter_heights().next();
+        fork_height.is_some_and(|it| height > it) && timestamp_ms < self.recovered_ms
+    }
+
+    /// Fails if a recovery that the file knows of has abandoned the archived `block`.
+    pub fn check_archived_block(&self, block: &BranchPosition) -> Result<()> {
+        // If `block` has evicted the file's latest recovery, its timestamp decides, as for a receipt.
+        let is_fork_evicted = (self.recoveries.iter_heights().last())
+            .is_some_and(|it| block.recoveries.is_branch_evicted(it.plus(1)))
+            && self.recoveries.iter_heights().next() == block.recoveries.iter_heights().next();
+        ensure!(
+            !self.recoveries.excludes_block(block)
+                || (is_fork_evicted && !self.may_be_abandoned(block.height, block.timestamp_ms))
+                || self.recoveries.is_branch_evicted(block.height),
+            "block {} of the archive and the state file are on different branches, because the network has lost blocks. Use an archive that was exported after the loss",
+            block.height
+        );
+        Ok(())
+    }
+}
+
+impl NetworkState {
+    /// Returns the height of the block with `timestamp_ms`, if it is known.
+    pub fn get_timestamp_height(&self) -> Option<Height> {
+        self.has_flag(HAS_TIMESTAMP_HEIGHT)
+            .then(|| self.next_height.minus(self.blocks_since_timestamp.into()))
+    }
+
+    pub(super) fn set_heights(&mut self, next_height: Height, timestamp_height: Option<Height>) {
+        if timestamp_height != self.get_timestamp_height() {
+            self.set_flag(IS_TIMESTAMP_HEIGHT_ASSUMED, false);
+        }
+        let distance = timestamp_height.and_then(|it| u32::try_from(next_height.0 - it.0).ok());
+        (self.next_height, self.blocks_since_timestamp) = (next_height, distance.unwrap_or(0));
+        self.set_flag(HAS_TIMESTAMP_HEIGHT, distance.is_some());
+    }
+
+    /// Block time increases with the height, so a certified header that is out of order with a block
+    /// that the file has read shows that the network has replaced blocks. That is recorded for good.
+    /// A mismatch with an assumed height proves nothing, and only fails this call.
+    pub fn compare_header(&mut self, header: &LogHeader) -> Result<()> {
+        let contradicts = |height, timestamp_ms| {
+            header.timestamp_ms != timestamp_ms
+                && header.timestamp_ms.cmp(&timestamp_ms) != header.height.cmp(&height)
+        };
+        let anchors = &self.anchors;
+        let is_unlinked = (anchors.last_block).is_some_and(|(height, digest)| {
+            header.height == height.plus(1) && header.previous != digest
+        });
+        let mut imported =
+            (anchors.imported_blocks).range((header.height, 0)..=(header.height, u64::MAX));
+        if is_unlinked
+            || imported.any(|((_, timestamp_ms), _)| *timestamp_ms != header.timestamp_ms)
+            || (anchors.last_transfer_ms > 0
+                && contradicts(anchors.last_transfer_height, anchors.last_transfer_ms))
+        {
+            self.set_flag(HAS_LOST_BLOCKS, true);
+        }
+        if let Some(height) = self.get_timestamp_height()
+            && contradicts(height, self.timestamp_ms)
+        {
+            ensure!(
+                !self.has_flag(IS_TIMESTAMP_HEIGHT_ASSUMED),
+                UnconfirmedCursor(height)
+            );
+            self.set_flag(HAS_LOST_BLOCKS, true);
+        }
+        Ok(())
+    }
+
+    /// Keeps the digest of `header` if the cursor follows that block, so that the next must link.
+    pub fn record_last_block(&mut self, header: &LogHeader) {
+        if header.height.plus(1) == self.next_height {
+            self.anchors.last_block = Some((header.height, header.compute_digest()));
+        }
+    }
+
+    /// Accepts the archived blocks from `first_height` to `last`, which certifies `recoveries`, without
+    /// a confirmation by the validators. Fails if they continue the cursor on another branch.
+    pub fn trust_archived_blocks(
+        &mut self,
+        first_height: Height,
+        last: &LogHeader,
+        recoveries: RecoveryHistory,
+    ) -> Result<()> {
+        if !(first_height..=last.height.plus(1)).contains(&self.next_height) {
+            return Ok(());
+        }
+        let read_height = self.next_height.minus(1);
+        let is_compared = self.get_timestamp_height() >= Some(first_height);
+        ensure!(
+            is_compared
+                || read_height <= self.anchors.find_branch_end(&recoveries)
+                || self.anchors.recoveries.extends_history(&recoveries),
+            UnconfirmedCursor(read_height)
+        );
+        self.anchors.trusted_height = last.height.plus(1);
+        self.anchors.set_branch(last, recoveries);
+        Ok(())
+    }
+
+    /// Fails if the network may have lost the block of a receipt, whose `header` names no branch.
+    pub(super) fn check_receipt_header(&self, header: &LogHeader) -> Result<()> {
+        ensure!(
+            !self
+                .anchors
+                .may_be_abandoned(header.height, header.timestamp_ms),
+            "the network has lost blocks, and block {} may be one of them. Pass an --archive of that height instead, exported after the loss",
+            header.height
+        );
+        Ok(())
+    }
+
+    /// Accepts the blocks below the cursor without a confirmation by the validators.
+    pub fn trust_read_blocks(&mut self) {
+        self.anchors.trusted_height = self.next_height;
+        self.anchors.imported_blocks.clear();
+        if self.has_flag(IS_TIMESTAMP_HEIGHT_ASSUMED) {
+            self.set_heights(self.next_height, None);
+        }
+    }
+
+    pub(super) fn has_flag(&self, flag: u32) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub(super) fn set_flag(&mut self, flag: u32, is_set: bool) {
+        self.flags = if is_set {
+            self.flags | flag
+        } else {
+            self.flags & !flag
+        };
+    }
+}
+
+impl Summary {
+    pub(super) fn new(sender: PublicKey) -> Self {
+        Self {
+            sender,
+            index_root: IndexRoot::default(),
+            next_row_id: 1,
+            attempt_rows: RangeSet::new(),
+            networks: Vec::new(),
+            current_network: None,
+            may_lack_random_ids: false,
+            interrupted_payments: BTreeMap::new(),
+            competing_attempts: BTreeMap::new(),
+            network_marker: None,
+        }
+    }
+
+    pub(super) fn read_row(connection: &Connection) -> Result<Self> {
+        let query = "SELECT summary, checksum, is_damaged FROM account";
+        let (bytes, checksum, is_damaged): (Vec<u8>, u32, bool) =
+            (connection.prepare_cached(query)?).query_one((), |row| row.try_into())?;
+        if is_damaged || crc32fast::hash(&bytes) != checksum {
+            let cause = "its summary has a wrong checksum, or records earlier damage";
+            return Err(create_damage_error(cause.to_owned()));
+        }
+        let Some(fields) = bytes.strip_prefix(EXTENSION_PREFIX) else {
+            return Ok(borsh::from_slice(&bytes)?);
+        };
+        let (anchors, attempts, mut summary): (Vec<Anchors>, _, Self) = borsh::from_slice(fields)?;
+        summary.competing_attempts = attempts;
+        for (network, anchors) in summary.networks.iter_mut().zip(anchors) {
+            network.anchors = anchors;
+        }
+        Ok(summary)
+    }
+
+    /// Writes nothing if the row is unchanged, so that a reading transaction needs no sync.
+    pub(super) fn write_row(&self, connection: &Connection) -> Result<()> {
+        let anchors = Vec::from_iter(self.networks.iter().map(|it| &it.anchors));
+        let mut bytes = EXTENSION_PREFIX.to_vec();
+        (anchors, &self.competing_attempts, self).serialize(&mut bytes)?;
+        let statement =
+            "UPDATE OR FAIL account SET summary = ?1, checksum = ?2 WHERE summary != ?1";
+        (connection.prepare_cached(statement)?).execute((&bytes, crc32fast::hash(&bytes)))?;
+        Ok(())
+    }
+}
+
+fn encode_rows<W: io::Write>(rows: &RangeSet<u64>, writer: &mut W) -> io::Result<()> {
+    Vec::from_iter(rows.iter().cloned()).serialize(writer)
+}
+
+fn decode_rows<R: io::Read>(reader: &mut R) -> io::Result<RangeSet<u64>> {
+    let ranges = Vec::<Range<u64>>::deserialize_reader(reader)?.into_iter();
+    Ok(ranges.filter(|range| !range.is_empty()).collect())
+}

@@ -1,0 +1,65 @@
+//! The start and the end of an attempt.
+
+use super::*;
+
+#[test]
+fn cancelled_job_removes_only_its_own_attempts() {
+    Fixture::load(4).run_transaction(|tables| {
+        let orders = ["earlier", "own"].map(|reference| create_order(reference, 1));
+        send_order(tables, &orders[0]);
+        let result = tables.run_cancellable(|tables| {
+            for order in &orders {
+                send_order(tables, order);
+            }
+            Ok(None::<()>)
+        });
+        result.unwrap();
+        assert_eq!(
+            orders.map(|it| describe_decision(tables, &it)),
+            ["sent", "new"]
+        );
+    });
+}
+
+#[test]
+fn receipt_is_stored_after_another_process_has_settled_its_transfer() {
+    Fixture::load(4).run_transaction(|tables| {
+        let receipt = pay_order(tables, &create_order("a", 1));
+        assert!(!tables.settle_transfer(&receipt, true).unwrap());
+        let stored = tables.get_receipt((&receipt).into()).unwrap();
+        assert_eq!(stored.map(|it| it.receipt), Some(receipt));
+    });
+}
+
+#[tokio::test]
+async fn imported_receipt_does_not_hide_the_loss_of_the_previous_transfer() {
+    let fixture = Fixture::load(4);
+    let (mut header, receipt) = fixture.run_transaction(|tables| {
+        let [mut lost, mut later] = ["a", "b"].map(|it| send_order(tables, &create_order(it, 1)));
+        lost.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 10;
+        later.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 30;
+        tables.settle_transfer(&lost, false).unwrap();
+        (lost.certified.header, later)
+    });
+    let state_file = fixture.open_state_file().unwrap();
+    assert!(state_file.add_receipt(receipt).await.unwrap());
+    state_file.check_headers(vec![header]).await.unwrap();
+    header.timestamp_ms += 10;
+    let error = state_file.check_headers(vec![header]).await.unwrap_err();
+    assert!(error.to_string().contains("has replaced blocks"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_first_block_of_a_slot_can_order_a_new_payment() {
+    Fixture::load(4).run_transaction(|tables| {
+        let (network, schedule) = (tables.account.network, tables.account.schedule);
+        let next_slot_ms = schedule.get_start_ms(schedule.get_slot(tables.get_cursor().timestamp_ms) + 1);
+        tables.advance_cursor(Height(1), Height(1000), next_slot_ms - 1).unwrap();
+        let id = Settlement::from(&send_order(tables, &create_order("a", 1))).id;
+        assert!(
+            network.get_id_range(id.get_created_ms()).contains(&next_slot_ms),
+            "known issue: the id expires before the next block, so the payment waits for the one after it"
+        );
+    });
+}

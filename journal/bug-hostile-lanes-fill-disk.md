@@ -1,25 +1,0 @@
-# Hostile lanes can fill every disk (narrowed)
-
-A model that compared the documents with the promises found it. Members can fill the data budget with valid transfers, about ten times the reference load.
-Nothing is pruned by default, so each validator stopped at `disk_stop_mib`, and stayed stopped. It was reproduced only in storage, on a small simulated disk.
-
-**Cause.** There are no fees, and an ordered transfer must be kept until the operator's retention period ends.
-
-**Why it is open.** A hostile lane's transfers are as valid as a busy bank's. While validators keep every block and order at any positive rate, a finite disk fills.
-49 of 150 lanes are guaranteed 21 MB/s of the default budget. Large transfers with random memos store nearly all of that, which is 1.8 TB a day that no compression shrinks.
-Each way out breaks a promise, so none of these was built:
-
-| Option | What it breaks |
-|---|---|
-| Prune by default, or when space is low | A flood could then erase acknowledged blocks on every validator at once. |
-| Stop lending unused rate when space is low | A third of the lanes keep a third of the budget, so this only delays the stop, and it throttles honest banks. |
-
-**What changed.** The documented remedy now works: a start with `retention_hours` needs no free space (`bug-full-disk-refuses-retention.md`).
-
-A validator also no longer runs into the stop. From 1 GiB above it, or 2% of a small volume, it refuses submissions, drops live batches, is not ready, and tells its peers not to count it as in service.
-Once too many disks are that full for a batch to become available, blocks are empty. Payments still stop, but reads, retention and a change that caps the lane need no batches, and payments resume by themselves once there is space.
-
-It still stores what the others order without it, so the smallest disks can reach the stop. Empty blocks also use up the reserve in the end. The cost is that a validator leaves service up to 1 GiB earlier.
-
-**Tests.** `full_disks_store_no_new_transfer_and_resume_with_more_space` and `validator_with_the_only_full_disk_follows_the_log` in `morrow-core`.
-`retention::known_issue_flood_of_one_lane_fills_the_disk_without_retention` is expected to fail.

@@ -1,6 +1,0 @@
-# An imported receipt stopped a client that reached one node
-
-Found by a model that tested the fixes of imports. A fix caused it, and no release had it.
-The check of a pruned block needed f + 1 answers, although the network had had no recovery.
-
-[`bug-lost-import-below-current-one.md`](bug-lost-import-below-current-one.md) has the fix and the test.

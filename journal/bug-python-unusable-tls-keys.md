@@ -1,6 +1,0 @@
-# Python failed silently with some TLS keys
-
-Found by a model that tested the clients and connectors.
-Ed25519 client keys and P-521 keys failed without a cause.
-
-[`bug-python-ed25519-server-key.md`](bug-python-ed25519-server-key.md) has the cause, the fix and the tests.

@@ -1,6 +1,0 @@
-# A restart during moves halted the network
-
-Found by a model that tested the fixes of restarts.
-A moved validator that restarted while it still abstained forgot that it was a clean copy.
-
-[`bug-overlapping-moves-halt.md`](bug-overlapping-moves-halt.md) has the cause, the fix and the tests.
