@@ -41,6 +41,7 @@ static HANDOVER: LazyLock<Handover> = LazyLock::new(|| {
         },
         lane_indexes,
         configuration,
+        earlier_links: Vec::new(),
     }
 });
 

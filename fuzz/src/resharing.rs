@@ -27,7 +27,7 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
         keys.identities,
     );
     let mut change = current.create_change();
-    change.reshares = true;
+    change.replaces_shares = true;
     let create_secret = |id: u8| MemberSecret::from_bytes([id; 32].into());
     let cards = Vec::from_iter((0..).zip(&identities).map(|(id, key)| {
         let keys = Card::create_with_identity(

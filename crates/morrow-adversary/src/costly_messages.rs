@@ -384,6 +384,7 @@ impl MessageFactory<'_> {
             certified,
             lane_indexes: self.header.lane_indexes.clone(),
             configuration,
+            earlier_links: Vec::new(),
         })
     }
 

@@ -118,7 +118,7 @@ impl ChangeFile {
             None => Arc::new(Configuration::from_genesis(genesis)),
         };
         current.validate_change(&change)?;
-        let resharing = (change.reshares || !cards.is_empty())
+        let resharing = (change.replaces_shares || !cards.is_empty())
             .then(|| Resharing::new(current.clone(), change.clone(), &cards))
             .transpose()?;
         Ok(ProposedChange {

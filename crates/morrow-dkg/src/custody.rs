@@ -180,7 +180,7 @@ impl CardState {
             (Self::Unused { .. }, ShareStatus::Missing) => false,
             // A configuration does not name its cards, so only the epoch can rule a change out.
             (Self::Bound { epoch, .. }, ShareStatus::Missing) => {
-                if current.change.reshares {
+                if current.change.replaces_shares {
                     *epoch < current.change.epoch
                 } else {
                     *epoch == current.change.epoch

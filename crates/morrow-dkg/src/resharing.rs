@@ -72,7 +72,7 @@ impl Resharing {
         cards: &[ResharingCard],
     ) -> Result<Self, ResharingError> {
         current.validate_change(&change)?;
-        if !change.reshares {
+        if !change.replaces_shares {
             return Err(ResharingError::KeepsShares);
         }
         let mut slots = vec![None; change.members.len()];

@@ -143,6 +143,7 @@ impl Machine for BoundaryAttacker {
                     certified: block.certified,
                     lane_indexes: block.lane_indexes.clone(),
                     configuration,
+                    earlier_links: Vec::new(),
                 }));
                 self.outputs.push_back(Output::Send {
                     to: from.member,

@@ -1,5 +1,6 @@
 //! An epoch's configuration, and the handover that activates it.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,10 +8,11 @@ use morrow_crypto::{CertificateVerifier, Digest, ThresholdPublic};
 use serde::{Deserialize, Serialize};
 
 use crate::change::BASE_FORMAT_VERSION;
+use crate::key_link::hash_key_link;
 use crate::{
     BlockBody, BranchPosition, CertifiedHeader, Change, ChangeError, DurableBlock, EpochMember,
-    EpochOrigin, Genesis, LanePolicy, MemberId, MerkleTree, Network, RecoveryHistory,
-    hash_lane_indexes, hash_value,
+    EpochOrigin, Genesis, KeyLink, LanePolicy, MAX_EARLIER_LINKS, MemberId, MerkleTree, Network,
+    RecoveryHistory, hash_lane_indexes, hash_value,
 };
 
 /// The version of the peer protocol in epoch 0, which genesis does not name. It is part of the
@@ -23,12 +25,12 @@ const GENESIS_PROTOCOL_VERSION: u32 = 3;
 pub struct Configuration {
     /// The members and the parameters.
     pub change: Change,
-    /// The public polynomial and the public shares. The group key is that of genesis.
+    /// The public polynomial and the public shares.
     pub threshold: ThresholdPublic,
 }
 
 /// The proof that a configuration is active. Genesis alone verifies it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Handover {
     /// The empty block between two epochs, which the earlier one's members have certified.
@@ -37,6 +39,37 @@ pub struct Handover {
     pub lane_indexes: Vec<u64>,
     /// The configuration of the later epoch.
     pub configuration: Arc<Configuration>,
+    /// The links of the log's earlier group keys, by ascending height. With them, a verifier
+    /// needs no earlier handover.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_links: Vec<KeyLink>,
+}
+
+/// A configuration without a key record follows no link, so its handover encodes no list of them.
+impl BorshSerialize for Handover {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (&self.certified, &self.lane_indexes, &self.configuration);
+        BorshSerialize::serialize(&fields, writer)?;
+        if self.configuration.change.key.is_some() {
+            BorshSerialize::serialize(&self.earlier_links, writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Handover {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut handover = Self {
+            certified: CertifiedHeader::deserialize_reader(reader)?,
+            lane_indexes: Vec::deserialize_reader(reader)?,
+            configuration: Arc::deserialize_reader(reader)?,
+            earlier_links: Vec::new(),
+        };
+        if handover.configuration.change.key.is_some() {
+            handover.earlier_links = Vec::deserialize_reader(reader)?;
+        }
+        Ok(handover)
+    }
 }
 
 impl Configuration {
@@ -59,10 +92,11 @@ impl Configuration {
             activation_ms: 0,
             protocol_version: GENESIS_PROTOCOL_VERSION,
             parameters: genesis.parameters,
-            reshares: false,
+            replaces_shares: false,
             next_member_id: MemberId(genesis.validators.len() as u16),
             members: members.collect(),
             data_budget_bytes_per_second: None,
+            key: None,
         };
         if let Some(lanes) = &genesis.lanes {
             change.set_data_budget(lanes.data_budget_bytes_per_second);
@@ -78,6 +112,14 @@ impl Configuration {
 
     /// Computes the digest that the handover and the next change name.
     pub fn compute_digest(&self) -> Digest {
+        let content_digest = self.compute_content_digest();
+        if self.change.has_fresh_key() {
+            return hash_key_link(content_digest, self.threshold.get_group_key());
+        }
+        content_digest
+    }
+
+    fn compute_content_digest(&self) -> Digest {
         hash_value("morrow/v1/configuration", self)
     }
 
@@ -87,7 +129,7 @@ impl Configuration {
             epoch: self.change.epoch + 1,
             parent: self.compute_digest(),
             activation_ms: 0,
-            reshares: false,
+            replaces_shares: false,
             ..self.change.clone()
         }
     }
@@ -145,6 +187,28 @@ impl Handover {
         self.certified
             .verify(network, verifier)
             .map_err(|_| ChangeError::InvalidHandover)
+    }
+
+    /// Returns the link of the handover's group key, if that key is fresh.
+    pub fn to_key_link(&self) -> Option<KeyLink> {
+        let configuration = &self.configuration;
+        configuration.change.has_fresh_key().then(|| KeyLink {
+            certified: self.certified,
+            content_digest: configuration.compute_content_digest(),
+            group_key: configuration.threshold.get_group_key(),
+        })
+    }
+
+    /// Returns `earlier_links`, followed by the handover's own link.
+    pub fn list_key_links(&self) -> Vec<KeyLink> {
+        let earlier_links = self.earlier_links.iter().copied();
+        earlier_links.chain(self.to_key_link()).collect()
+    }
+
+    /// Returns the `earlier_links` of the next handover.
+    pub fn list_successor_links(&self) -> Vec<KeyLink> {
+        let mut links = self.list_key_links();
+        links.split_off(links.len().saturating_sub(MAX_EARLIER_LINKS))
     }
 
     /// Returns the handover's block.

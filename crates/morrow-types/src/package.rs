@@ -176,7 +176,7 @@ impl Package {
             threshold.get_group_key(),
             current.threshold.get_group_key(),
         )?;
-        if change.reshares == (*threshold == current.threshold) {
+        if change.replaces_shares == (*threshold == current.threshold) {
             return Err(ChangeError::WrongSharing);
         }
         let message = self.configuration.get_readiness_message();

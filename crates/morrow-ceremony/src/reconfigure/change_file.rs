@@ -117,7 +117,7 @@ pub fn has_activated(
     if latest.change.epoch == epoch + 1 {
         return Ok(latest.change.parent == configuration.compute_digest());
     }
-    if configuration.change.reshares && configuration.threshold == latest.threshold {
+    if configuration.change.replaces_shares && configuration.threshold == latest.threshold {
         return Ok(true);
     }
     let handover = network.fetch_handovers(Some(epoch))?.pop().with_context(|| {

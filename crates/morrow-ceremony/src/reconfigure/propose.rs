@@ -73,7 +73,7 @@ pub fn propose_change(
                 .with_context(|| format!("cannot use {}", path.display()))?;
         }
     }
-    change.reshares = !cards.is_empty();
+    change.replaces_shares = !cards.is_empty();
     request.settings.apply_settings(&mut change)?;
     ensure!(
         change != current.create_change(),

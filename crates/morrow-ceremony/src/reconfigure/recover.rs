@@ -90,6 +90,7 @@ pub fn recover_handover(
         },
         lane_indexes,
         configuration: configuration.clone(),
+        earlier_links: Vec::new(),
     };
     let record = DataRecord::Epoch(EpochRecord::Handover(Arc::new(handover)));
     opened.data_log.append(&record)?;

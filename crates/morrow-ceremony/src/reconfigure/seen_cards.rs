@@ -27,7 +27,7 @@ impl KeyStore {
     ) -> Result<Vec<&'a EpochMember>> {
         // The change that started this epoch may have cancelled one that this machine never saw.
         let current = &proposed.current.change;
-        let may_follow_cancellation = current.epoch > 0 && !current.reshares;
+        let may_follow_cancellation = current.epoch > 0 && !current.replaces_shares;
         // An ordinary card of an earlier release has no epoch either, but a resharing in progress continues.
         let is_first_step = !self
             .get_ceremony_directory(proposed.compute_digest())

@@ -163,6 +163,7 @@ mod tests {
             certified,
             lane_indexes: Vec::new(),
             configuration,
+            earlier_links: Vec::new(),
         });
         for (height, timestamp_ms, expected_count) in [
             (1, 100, 1),

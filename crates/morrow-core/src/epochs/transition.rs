@@ -26,6 +26,8 @@ impl EpochManager {
                 certified,
                 lane_indexes: lane_indexes.to_vec(),
                 configuration,
+                earlier_links: (self.epoch.handover.as_ref())
+                    .map_or(Vec::new(), |previous| previous.list_successor_links()),
             }));
         }
     }

@@ -288,6 +288,7 @@ mod tests {
             certified: block.certified,
             lane_indexes: block.lane_indexes,
             configuration: Arc::new(Configuration::from_genesis(&genesis)),
+            earlier_links: Vec::new(),
         };
         let last_block = create_block(&io, 200, &Vec::from_iter((10..=170).step_by(10)));
         (io, log, handover, last_block)

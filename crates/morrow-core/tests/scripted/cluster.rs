@@ -62,7 +62,8 @@ struct GenesisKeyring {
 impl Keyring for GenesisKeyring {
     fn load_keys(&self, configuration: &Configuration) -> Option<EpochKeys> {
         let mut keys = self.keys.clone();
-        keys.signer.take_if(|_| configuration.change.reshares);
+        keys.signer
+            .take_if(|_| configuration.change.replaces_shares);
         Some(keys)
     }
 

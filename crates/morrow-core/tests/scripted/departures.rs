@@ -17,7 +17,7 @@ fn create_removal(cluster: &mut Cluster) -> Handover {
     let mut certified = cluster.wait_for_receipt(ticket).certified;
     let mut configuration = (*cluster.genesis).clone();
     configuration.change = configuration.create_change();
-    configuration.change.reshares = true;
+    configuration.change.replaces_shares = true;
     configuration.change.next_member_id = MemberId(5);
     (configuration.change.members.iter_mut()).for_each(|member| member.id.0 += 1);
     let lane_indexes = vec![get_base_index(1); 4];
@@ -31,6 +31,7 @@ fn create_removal(cluster: &mut Cluster) -> Handover {
         certified,
         lane_indexes,
         configuration: Arc::new(configuration),
+        earlier_links: Vec::new(),
     }
 }
 
@@ -264,7 +265,9 @@ fn restored_epoch_erases_no_share_while_peers_are_in_another_one_of_its_number()
 fn member_without_the_share_of_its_epoch_erases_only_once_peers_vote_in_it() {
     let mut cluster = Cluster::new(4, Parameters::default());
     let mut handover = isolate_before_handover(&mut cluster);
-    Arc::make_mut(&mut handover.configuration).change.reshares = true;
+    Arc::make_mut(&mut handover.configuration)
+        .change
+        .replaces_shares = true;
     let certified = &mut handover.certified;
     certified.header.proposal = handover.configuration.compute_digest();
     certified.certificate = cluster

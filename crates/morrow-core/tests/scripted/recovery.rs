@@ -262,6 +262,7 @@ fn offer_abandoned_handover(cluster: &mut Cluster, receipt: &Receipt) {
         },
         lane_indexes,
         configuration,
+        earlier_links: Vec::new(),
     };
     for message in [
         Message::Heartbeat(Progress::default()),

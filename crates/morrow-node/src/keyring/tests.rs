@@ -57,7 +57,7 @@ impl KeyDirectory {
         let mut configuration = Configuration::from_genesis(&deal_keys(epoch).0);
         configuration.change.network = self.genesis.to_network().id;
         configuration.change.epoch = epoch.into();
-        configuration.change.reshares = true;
+        configuration.change.replaces_shares = true;
         configuration
     }
 

@@ -299,7 +299,7 @@ impl<'a> World<'a, '_> {
         let (current, identities) = (self.epochs.get_latest(), &self.keys.identities);
         let mut change = current.create_change();
         change.activation_ms = to_unix_ms(scheduled.at_ms * MILLISECOND) + variant;
-        change.reshares = !scheduled.keeps_shares;
+        change.replaces_shares = !scheduled.keeps_shares;
         change
             .members
             .retain(|member| !scheduled.removed.contains(&member.id.0));
@@ -318,7 +318,7 @@ impl<'a> World<'a, '_> {
         for member in &mut change.members {
             member.lane.max_bytes_per_second = scheduled.max_lane_bytes_per_second;
         }
-        let sharing_seed = if change.reshares {
+        let sharing_seed = if change.replaces_shares {
             Some(derive_seed(
                 self.scenario.seed,
                 "sharing",

@@ -216,6 +216,7 @@ impl Chain {
             certified: block.certified,
             lane_indexes: block.lane_indexes.clone(),
             configuration: Arc::new(configuration),
+            earlier_links: Vec::new(),
         };
         [
             record,

@@ -39,7 +39,7 @@ impl Replacement {
             admin_key: identity,
             lane: LanePolicy::default(),
         });
-        (change.next_member_id, change.reshares) = (MemberId(5), true);
+        (change.next_member_id, change.replaces_shares) = (MemberId(5), true);
         let dealing = deal_keys::<Bls>(4, 3, [1; 32]).reshare_keys::<Bls>(4, 3, [2; 32]);
         let next = Configuration {
             change,
@@ -149,7 +149,10 @@ fn quorum_cannot_approve_a_change_that_breaks_a_rule() {
             "block_interval_ms",
         ),
         (|change| change.protocol_version = 2, "protocol_version"),
-        (|change| change.reshares = false, "`reshares` must be true"),
+        (
+            |change| change.replaces_shares = false,
+            "`reshares` must be true",
+        ),
         (|change| change.members.swap(0, 1), "member id 1"),
         (|change| change.members[3].id = MemberId(5), "member id 5"),
         (|change| change.members.truncate(3), "member count"),
@@ -358,6 +361,7 @@ fn handover_binds_its_configuration_and_its_lanes() {
         },
         lane_indexes,
         configuration,
+        earlier_links: Vec::new(),
     };
     assert_eq!(valid.verify(&fixture.network, &fixture.keys), Ok(()));
     let alterations: [fn(&mut Handover); 3] = [

@@ -56,7 +56,7 @@ impl Operators {
 
     /// Returns the configuration of `change`, and its keys by validator index.
     pub fn reshare_keys(&self, mut change: Change) -> (Arc<Configuration>, Vec<ValidatorKeys>) {
-        change.reshares = true;
+        change.replaces_shares = true;
         let dealing =
             deal_keys::<Bls>(4, 3, GENESIS_SEED).reshare_keys::<Bls>(4, 3, rand::random());
         let keys = change

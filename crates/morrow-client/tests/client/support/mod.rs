@@ -82,6 +82,7 @@ impl TestLog {
             certified: self.certify(header),
             lane_indexes: self.lane_indexes.clone(),
             configuration: Arc::new(configuration),
+            earlier_links: Vec::new(),
         });
     }
 

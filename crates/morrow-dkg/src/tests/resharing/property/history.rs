@@ -138,7 +138,7 @@ impl History {
 
     /// Returns the index of the change's channel, if a quorum approves it.
     fn propose_resharing(&mut self, mut change: Change, cards: &[ResharingCard]) -> Option<usize> {
-        change.reshares = true;
+        change.replaces_shares = true;
         change.activation_ms = self.channels.len() as u64;
         let victim = *self.list_honest_ids(&change).choose(&mut self.rng).unwrap();
         let proposed = ProposedChange {
