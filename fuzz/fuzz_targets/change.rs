@@ -5,18 +5,18 @@
 
 use std::sync::LazyLock;
 
-use morrow_crypto::{Digest, GroupVerifier};
+use morrow_crypto::{Digest};
 use morrow_dkg::{ChangeFile, FORMAT_VERSION, Roster, RosterFile};
 use morrow_fuzz::resharing::REFRESH;
 use morrow_fuzz::{FIXTURE, apply_edits, sign_certificate};
 use morrow_storage::ArchiveReader;
-use morrow_types::{
+use morrow_types::{LogVerifier, 
     CertifiedHeader, Configuration, Handover, Height, LogHeader, Package, View, encode,
     get_base_index, hash_lane_indexes,
 };
 
-static VERIFIER: LazyLock<GroupVerifier> =
-    LazyLock::new(|| GroupVerifier::new(&REFRESH.genesis.threshold.get_group_key()).unwrap());
+static VERIFIER: LazyLock<LogVerifier> =
+    LazyLock::new(|| LogVerifier::new(REFRESH.genesis.to_trust_table().unwrap()).unwrap());
 
 static HANDOVER: LazyLock<Handover> = LazyLock::new(|| {
     let configuration = REFRESH.package.configuration.clone();

@@ -3,11 +3,11 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use morrow_crypto::{CertificateVerifier, Digest, PublicKey};
+use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{
-    BlockBody, BlockChunk, BranchPosition, CertifiedHeader, DurableBlock, Height, LogHeader,
-    MerkleTree, Network, ProofError, Receipt, RecoveryHistory, TransferList, TransferRef,
-    hash_lane_indexes, hash_leaf,
+    BlockBody, BlockChunk, BranchPosition, CertifiedHeader, DurableBlock, HeaderVerifier, Height,
+    LogHeader, MerkleTree, Network, ProofError, Receipt, RecoveryHistory, TransferList,
+    TransferRef, hash_lane_indexes, hash_leaf,
 };
 use rayon::prelude::*;
 
@@ -104,7 +104,7 @@ struct PartialBlock {
 /// Verifies the log from one height on.
 pub struct ChainVerifier {
     network: Network,
-    verifier: Arc<dyn CertificateVerifier>,
+    verifier: Arc<dyn HeaderVerifier>,
     next_height: Height,
     /// The next header's `previous` and `first_sequence`. A first block above height 1 rests on
     /// its certificate alone.
@@ -117,11 +117,7 @@ pub struct ChainVerifier {
 
 impl ChainVerifier {
     /// Starts at `from_height`, which is at least 1.
-    pub fn new(
-        network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
-        from_height: Height,
-    ) -> Self {
+    pub fn new(network: Network, verifier: Arc<dyn HeaderVerifier>, from_height: Height) -> Self {
         let next_link = (from_height == Height(1)).then_some((network.id, 1));
         Self {
             network,

@@ -1,9 +1,9 @@
 //! The JSON form of a receipt. Every field that a reader sees is covered by its verification.
 
-use morrow_crypto::{CertificateVerifier, Digest, PublicKey, Signature};
+use morrow_crypto::{Digest, PublicKey, Signature};
 use morrow_types::{
-    CertifiedHeader, LogHeader, Network, ProofError, Receipt, TransferError, TransferFields,
-    TransferId,
+    CertifiedHeader, LogHeader, LogVerifier, Network, ProofError, Receipt, TransferError,
+    TransferFields, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,7 @@ impl ReceiptFile {
     pub fn verify(
         self,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<Receipt, ReceiptFileError> {
         if self.format_version != RECEIPT_FORMAT_VERSION {
             return Err(ReceiptFileError::Version(self.format_version));

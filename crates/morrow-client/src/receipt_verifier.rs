@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use morrow_crypto::CertificateVerifier;
-use morrow_types::{CertifiedHeader, Height, Network, PathHasher, ProofError, Receipt};
+use morrow_types::{
+    CertifiedHeader, HeaderVerifier, Height, Network, PathHasher, ProofError, Receipt,
+};
 
 /// Covers the blocks of a default transfer lifetime, in about 250 KiB.
 const CACHED_HEADER_COUNT: usize = 512;
@@ -12,7 +13,7 @@ const CACHED_HEADER_COUNT: usize = 512;
 /// Verifies receipts and remembers the latest valid certificates.
 pub struct ReceiptVerifier {
     network: Network,
-    verifier: Arc<dyn CertificateVerifier>,
+    verifier: Arc<dyn HeaderVerifier>,
     verified: BTreeMap<Height, CertifiedHeader>,
     insertion_order: VecDeque<Height>,
     hasher: PathHasher,
@@ -20,7 +21,7 @@ pub struct ReceiptVerifier {
 
 impl ReceiptVerifier {
     /// `verifier` must hold the group key of `network`.
-    pub fn new(network: Network, verifier: Arc<dyn CertificateVerifier>) -> Self {
+    pub fn new(network: Network, verifier: Arc<dyn HeaderVerifier>) -> Self {
         Self {
             network,
             verifier,

@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use morrow_client::{ChainVerifier, ReceiptFile};
-use morrow_crypto::{GroupVerifier, SigningKey};
+use morrow_crypto::SigningKey;
 use morrow_types::{
-    BlockChunk, CertifiedHeader, Genesis, Height, Network, Transfer, TransferFields, TransferList,
-    encode, hash_leaf,
+    BlockChunk, CertifiedHeader, Genesis, Height, LogVerifier, Network, Transfer, TransferFields,
+    TransferList, encode, hash_leaf,
 };
 use serde_json::{Value, from_value};
 
 struct Vectors {
     document: Value,
     network: Network,
-    verifier: Arc<GroupVerifier>,
+    verifier: Arc<LogVerifier>,
 }
 
 impl Vectors {
@@ -45,7 +45,7 @@ fn example_has_the_documented_bytes() {
     let vectors = Vectors::load();
     let (network, example) = (&vectors.network, &vectors.document["example"]);
     let file: ReceiptFile = from_value(example["receipt"].clone()).unwrap();
-    let receipt = file.verify(network, &*vectors.verifier).unwrap();
+    let receipt = file.verify(network, &vectors.verifier).unwrap();
     let (ordered, header) = (receipt.transfer.to_ref(), receipt.certified.header);
     let fields = TransferFields {
         id: ordered.get_id(),
@@ -107,7 +107,7 @@ fn receipt_cases_have_the_expected_verdict() {
     let vectors = Vectors::load();
     for case in vectors.get_cases("receipt_cases") {
         let is_valid = from_value::<ReceiptFile>(case["receipt"].clone())
-            .is_ok_and(|file| file.verify(&vectors.network, &*vectors.verifier).is_ok());
+            .is_ok_and(|file| file.verify(&vectors.network, &vectors.verifier).is_ok());
         assert_eq!(case["is_valid"], is_valid, "{}", case["name"]);
     }
 }

@@ -103,12 +103,19 @@ fn decode_signature<C: Curve>(signature: &CombinedSignature) -> Option<Signature
     Some(SignaturePoints { vote, seed })
 }
 
-/// Verifies BLS12-381 certificates from the group key alone.
-pub struct GroupVerifier(CertificateKey<Bls>);
+/// Verifies certificates from the group key alone.
+pub struct GroupVerifier<C: Curve = Bls>(CertificateKey<C>);
 
 impl GroupVerifier {
     /// Validates `key`.
     pub fn new(key: &GroupKey) -> Result<Self, KeyError> {
+        Self::for_curve(key)
+    }
+}
+
+impl<C: Curve> GroupVerifier<C> {
+    /// Like [`GroupVerifier::new`], on any curve.
+    pub fn for_curve(key: &GroupKey) -> Result<Self, KeyError> {
         CertificateKey::new(key).map(Self)
     }
 }
@@ -121,7 +128,7 @@ impl std::fmt::Debug for GroupVerifier {
     }
 }
 
-impl CertificateVerifier for GroupVerifier {
+impl<C: Curve> CertificateVerifier for GroupVerifier<C> {
     fn verify_certificate(&self, statement: &Statement, signature: &CombinedSignature) -> bool {
         self.0.verify(statement, signature)
     }

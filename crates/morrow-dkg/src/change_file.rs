@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::{CertificateVerifier, Digest};
+use morrow_crypto::Digest;
 use morrow_types::{
-    Change, Configuration, EpochMember, Genesis, Handover, MIN_VALIDATORS, MemberId,
+    Change, Configuration, EpochMember, Genesis, Handover, LogVerifier, MIN_VALIDATORS, MemberId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,7 +103,7 @@ impl ChangeFile {
     pub fn verify(
         self,
         genesis: &Genesis,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<ProposedChange, ResharingError> {
         let Self {
             change,

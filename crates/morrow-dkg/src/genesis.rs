@@ -51,6 +51,7 @@ impl MessageSet {
             threshold: received.transcript.key.clone(),
             initial_seed: collector.complete(outcome).combined?.vote,
             lanes: None,
+            trust: Vec::new(),
         };
         Some(genesis.with_lanes(roster.lanes.clone()))
     }

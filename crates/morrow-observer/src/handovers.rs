@@ -94,7 +94,7 @@ impl Observer {
     async fn fetch_handover(&self, epoch: Option<u64>, min_epoch: u64) -> Option<Arc<Handover>> {
         let sources = self.get_sources();
         let mut calls: FuturesUnordered<_> = (sources.iter())
-            .map(|source| source.get_handover(epoch, &self.network, &*self.verifier))
+            .map(|source| source.get_handover(epoch, &self.network, &self.verifier))
             .collect();
         while let Some(result) = calls.next().await {
             if let Ok(Some(handover)) = result

@@ -24,7 +24,7 @@ impl Observer {
     async fn queue_archived_blocks(&self, path: &Path) -> Result<u64> {
         let mut archive = ArchiveReader::new(BufReader::new(File::open(path)?), &self.network)?;
         let mut handovers = archive
-            .verify_handovers(&self.network, &*self.verifier)?
+            .verify_handovers(&self.network, &self.verifier)?
             .to_vec();
         if let Err(error) = self.check_retained(*archive.get_heights().start()) {
             tracing::warn!(?path, %error, "skipping the pruned blocks of the archive");

@@ -15,16 +15,15 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use morrow_client::{BranchSurvey, Connector, NodeSurvey, VerifiedBlock};
-use morrow_crypto::GroupVerifier;
 use morrow_node::Replica;
-use morrow_types::{BranchPosition, Height, LogHeader, Network, RecoveryHistory};
+use morrow_types::{BranchPosition, Height, LogHeader, LogVerifier, Network, RecoveryHistory};
 use tokio::sync::{Mutex, watch};
 
 /// Fills a [`Replica`] with verified blocks.
 pub struct Observer {
     replica: Replica,
     network: Network,
-    verifier: Arc<GroupVerifier>,
+    verifier: Arc<LogVerifier>,
     sources: watch::Sender<Vec<Connector>>,
     /// The highest block that is stored or queued.
     tip: watch::Sender<BranchPosition>,
@@ -40,7 +39,7 @@ impl Observer {
     pub fn new(
         replica: Replica,
         network: Network,
-        verifier: Arc<GroupVerifier>,
+        verifier: Arc<LogVerifier>,
         sources: Vec<Connector>,
     ) -> Self {
         let survey = BranchSurvey::new(network, verifier.clone(), sources.clone());

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use morrow_crypto::{
-    Bls, Curve, Dealing, Forger, KeySet, Model, ShareSigner, Signature, SignedMessage, SigningKey,
-    Verifier, deal_keys,
+    Bls, Curve, Dealing, Forger, GroupVerifier, KeySet, Model, ShareSigner, Signature,
+    SignedMessage, SigningKey, Verifier, deal_keys,
 };
-use morrow_types::{Change, Configuration, Genesis, Network, TransferRef, get_quorum};
+use morrow_types::{
+    Change, Configuration, Genesis, KeyLoader, LogVerifier, Network, TransferRef, get_quorum,
+};
 
 use crate::random::derive_seed;
 use crate::weak_components::WeakVerifier;
@@ -37,8 +39,10 @@ pub(crate) struct Keys {
     pub signers: Vec<Arc<dyn Forger>>,
     /// What validators verify with. It carries the run's weakening.
     pub verifier: Arc<dyn Verifier>,
-    /// What checkers and clients verify with. It is never weakened.
+    /// What checkers verify with. It is never weakened.
     pub strict_verifier: Arc<dyn Verifier>,
+    /// What clients verify receipts with.
+    pub log_verifier: Arc<LogVerifier>,
     /// Holds the group secret, from which the checkers compute each view's only valid seed.
     pub dealing: Dealing,
     pub sign_message: fn(&SigningKey, &[u8]) -> Signature,
@@ -93,7 +97,13 @@ impl Keys {
         for &(index, weight) in &scenario.protocol.lane_weights {
             configuration.change.members[usize::from(index)].lane.weight = weight;
         }
+        let table = genesis
+            .to_trust_table()
+            .expect("a dealt genesis has one row");
+        let load_key: KeyLoader = Arc::new(|key| Ok(Arc::new(GroupVerifier::<C>::for_curve(key)?)));
+        let log_verifier = LogVerifier::with_key_loader(table, load_key);
         Self {
+            log_verifier: Arc::new(log_verifier.expect("dealt keys are valid")),
             network: genesis.to_network(),
             genesis: Arc::new(configuration),
             deal_epoch: create_epoch_dealer::<C>(dealing.clone(), identities.clone(), weakening),

@@ -11,10 +11,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{CertificateVerifier, Digest};
+use morrow_crypto::Digest;
 use morrow_types::{
-    BlockChunk, BranchPosition, Channel, EpochRecord, Handover, Height, Network, encode,
-    get_index_epoch, hash_lane_indexes,
+    BlockChunk, BranchPosition, Channel, EpochRecord, Handover, Height, LogVerifier, Network,
+    encode, get_index_epoch, hash_lane_indexes,
 };
 
 use crate::manifest::Manifest;
@@ -204,7 +204,7 @@ impl<R: Read> ArchiveReader<R> {
     pub fn verify_handovers(
         &self,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<&[Arc<Handover>], ArchiveError> {
         let is_valid = |handover: &Arc<Handover>| handover.verify(network, verifier).is_ok();
         match self.handovers.iter().all(is_valid) {

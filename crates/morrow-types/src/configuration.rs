@@ -4,15 +4,15 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{CertificateVerifier, Digest, ThresholdPublic};
+use morrow_crypto::{Digest, ThresholdPublic};
 use serde::{Deserialize, Serialize};
 
 use crate::change::BASE_FORMAT_VERSION;
 use crate::key_link::hash_key_link;
 use crate::{
     BlockBody, BranchPosition, CertifiedHeader, Change, ChangeError, DurableBlock, EpochMember,
-    EpochOrigin, Genesis, KeyLink, LanePolicy, MAX_EARLIER_LINKS, MemberId, MerkleTree, Network,
-    RecoveryHistory, hash_lane_indexes, hash_value,
+    EpochOrigin, Genesis, HeaderVerifier, KeyLink, LanePolicy, MAX_EARLIER_LINKS, MemberId,
+    MerkleTree, Network, RecoveryHistory, hash_lane_indexes, hash_value,
 };
 
 /// The version of the peer protocol in epoch 0, which genesis does not name. It is part of the
@@ -175,8 +175,14 @@ impl Handover {
     pub fn verify(
         &self,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &(impl HeaderVerifier + ?Sized),
     ) -> Result<(), ChangeError> {
+        self.verify_contents()?;
+        (self.certified.verify(network, verifier)).map_err(|_| ChangeError::InvalidHandover)
+    }
+
+    /// Checks that the header commits to the other fields.
+    pub(crate) fn verify_contents(&self) -> Result<(), ChangeError> {
         self.configuration.change.validate_format()?;
         // No proposal has a configuration's digest, because their hash domains differ.
         if self.certified.header.proposal != self.configuration.compute_digest()
@@ -184,9 +190,7 @@ impl Handover {
         {
             return Err(ChangeError::InvalidHandover);
         }
-        self.certified
-            .verify(network, verifier)
-            .map_err(|_| ChangeError::InvalidHandover)
+        Ok(())
     }
 
     /// Returns the link of the handover's group key, if that key is fresh.
@@ -230,6 +234,7 @@ impl Handover {
         let (header, configuration) = (&self.certified.header, &self.configuration);
         Network {
             id: network.id,
+            generation: network.generation,
             validator_count: configuration.change.members.len(),
             quorum: configuration.threshold.get_quorum(),
             parameters: configuration.change.parameters,

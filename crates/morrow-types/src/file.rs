@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::{Genesis, GenesisError};
+use crate::{Genesis, GenesisError, LogVerifier, TrustError};
 
 /// The limit on a file that is read whole. A genesis of 300 validators has about 120 KiB.
 pub const MAX_TEXT_FILE_BYTES: u64 = 16 * 1024 * 1024;
@@ -40,6 +40,8 @@ pub enum FileErrorCause {
     Key(#[from] KeyError),
     #[error(transparent)]
     Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Trust(#[from] TrustError),
 }
 
 /// Reads UTF-8 text without its byte order mark. Line ends are left to the parser.
@@ -94,15 +96,15 @@ fn check_json_types(path: &str, actual: &Value, expected: &Value) -> serde_json:
 
 impl Genesis {
     /// Reads and validates a genesis file. Also returns the verifier of its certificates.
-    pub fn load(path: &Path) -> Result<(Self, GroupVerifier), FileError> {
+    pub fn load(path: &Path) -> Result<(Self, LogVerifier), FileError> {
         add_path(path, read_text(path).and_then(|text| Self::parse(&text)))
     }
 
     /// Parses and validates the text of a genesis file.
-    pub fn parse(text: &str) -> Result<(Self, GroupVerifier), FileErrorCause> {
+    pub fn parse(text: &str) -> Result<(Self, LogVerifier), FileErrorCause> {
         let genesis: Self = parse_strict_json(text)?;
-        let verifier = GroupVerifier::new(&genesis.threshold.get_group_key())?;
-        genesis.validate(&verifier)?;
+        genesis.validate(&GroupVerifier::new(&genesis.threshold.get_group_key())?)?;
+        let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
         Ok((genesis, verifier))
     }
 

@@ -11,8 +11,8 @@ use morrow_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DATA_BUDGETS, LANE_WEIGHTS, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Network, encode,
-    get_quorum, hash_value,
+    DATA_BUDGETS, LANE_WEIGHTS, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Network, TrustRow,
+    encode, get_quorum, hash_value,
 };
 
 /// The format of a genesis without lane settings, which clients of every release can load.
@@ -123,6 +123,10 @@ pub struct Genesis {
     )]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lanes: Option<LaneSettings>,
+    /// The later group keys and generations; see [`crate::TrustTable`]. The network id omits them.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trust: Vec<TrustRow>,
 }
 
 /// A reason to refuse a genesis.
@@ -182,6 +186,7 @@ impl Genesis {
             initial_seed: dealing.sign(&Self::get_initial_seed_message(&transcript)),
             threshold: dealing.public,
             lanes: None,
+            trust: Vec::new(),
         };
         (
             genesis,
@@ -261,8 +266,10 @@ impl Genesis {
 
     /// Returns the values that the protocol derives from this genesis.
     pub fn to_network(&self) -> Network {
+        let id = hash_value("morrow/v1/genesis", self);
         Network {
-            id: hash_value("morrow/v1/genesis", self),
+            id,
+            generation: self.trust.last().map_or(id, |row| row.generation),
             validator_count: self.validators.len(),
             quorum: self.threshold.get_quorum(),
             parameters: self.parameters,

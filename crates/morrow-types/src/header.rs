@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{CertificateVerifier, CombinedSignature, Digest, ThresholdSignature};
 use serde::{Deserialize, Serialize};
 
-use crate::{Certificate, Height, Network, ProofError, Subject, View, hash_value};
+use crate::{Certificate, HeaderVerifier, Height, Network, ProofError, Subject, View, hash_value};
 
 /// The result of sequencing one finalized proposal.
 #[derive(
@@ -89,9 +89,18 @@ impl CertifiedHeader {
     pub fn verify(
         &self,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &(impl HeaderVerifier + ?Sized),
     ) -> Result<(), ProofError> {
-        if self.to_certificate().verify(network, verifier) {
+        verifier.verify_header(network, self)
+    }
+
+    pub(crate) fn verify_signature(
+        &self,
+        generation: Digest,
+        key: &(impl CertificateVerifier + ?Sized),
+    ) -> Result<(), ProofError> {
+        let Certificate { subject, signature } = self.to_certificate();
+        if key.verify_certificate(&subject.to_statement(generation, false), &signature) {
             return Ok(());
         }
         Err(ProofError::InvalidCertificate(self.header.height))

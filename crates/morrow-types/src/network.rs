@@ -14,6 +14,10 @@ pub const MAX_ID_LEAD_MS: u64 = 30_000;
 /// consensus vote names its epoch through its view.
 const DOMAIN_EPOCH: u64 = 0;
 
+pub(crate) fn encode_domain(kind: &str, scope: Digest) -> Vec<u8> {
+    encode(&(kind, scope, DOMAIN_EPOCH))
+}
+
 /// Returns f, the number of Byzantine validators that `validator_count` validators tolerate.
 pub fn get_fault_count(validator_count: usize) -> usize {
     validator_count.saturating_sub(1) / 3
@@ -46,6 +50,8 @@ pub enum IdAge {
 pub struct Network {
     /// The genesis digest. It is also the parent of the first proposal and the first log header.
     pub id: Digest,
+    /// The id of the current generation, which is `id` in generation 0.
+    pub generation: Digest,
     /// n.
     pub validator_count: usize,
     /// The number of shares in a certificate.
@@ -79,14 +85,15 @@ impl Network {
         (0..self.validator_count as u16).map(ValidatorIndex)
     }
 
-    /// Returns the prefix of every signed message of `kind`.
+    /// Returns the prefix of every message of `kind` that a validator signs in this generation.
     pub fn get_domain(&self, kind: &str) -> Vec<u8> {
-        encode(&(kind, &self.id, DOMAIN_EPOCH))
+        encode_domain(kind, self.generation)
     }
 
-    /// Returns the prefix of a transfer's signed bytes.
+    /// Returns the prefix of a transfer's signed bytes. It is the same in every generation, or the
+    /// stored bytes of a paid transfer would become invalid, which invites a second payment.
     pub fn get_transfer_domain(&self) -> Vec<u8> {
-        self.get_domain("morrow/v1/transfer")
+        encode_domain("morrow/v1/transfer", self.id)
     }
 
     /// Returns the block timestamps that can order an id created at `created_ms`. While block time

@@ -1,9 +1,9 @@
 //! The offline proof that a transfer is final and durable.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{CertificateVerifier, Digest};
+use morrow_crypto::Digest;
 
-use crate::{CertifiedHeader, Height, Network, PathHasher, Transfer, hash_leaf};
+use crate::{CertifiedHeader, HeaderVerifier, Height, Network, PathHasher, Transfer, hash_leaf};
 
 /// A reason to refuse a receipt or a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,6 +11,14 @@ use crate::{CertifiedHeader, Height, Network, PathHasher, Transfer, hash_leaf};
 pub enum ProofError {
     #[error("the durability certificate of height {0} is not valid for this network")]
     InvalidCertificate(Height),
+    #[error(
+        "the durability certificate of height {height} is not valid under the known group keys, and its epoch {epoch} may have a newer key"
+    )]
+    UnknownKey { height: Height, epoch: u64 },
+    #[error(
+        "the block of height {0} is certified, but a later generation or key excludes it from the log"
+    )]
+    Withdrawn(Height),
     #[error(
         "the Merkle path does not place the transfer at position {position} of height {height}"
     )]
@@ -45,7 +53,7 @@ impl Receipt {
     pub fn verify(
         &self,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &(impl HeaderVerifier + ?Sized),
     ) -> Result<(), ProofError> {
         self.verify_path()?;
         self.certified.verify(network, verifier)

@@ -7,6 +7,7 @@ use morrow_crypto::{
     CertificateVerifier, CombinedSignature, Digest, SignedShares, Signer, Statement,
 };
 
+use crate::network::encode_domain;
 use crate::{Height, Network, View, encode};
 
 /// The claim that a vote or a certificate makes.
@@ -69,22 +70,22 @@ impl Subject {
     /// Returns the messages that a vote signs. Only notarize and nullify votes have a seed share.
     pub fn to_vote_statement(&self, network: &Network) -> Statement {
         self.to_statement(
-            network,
+            network.generation,
             matches!(self, Self::Notarize { .. } | Self::Nullify { .. }),
         )
     }
 
     /// Returns the messages that a certificate signs.
     pub fn to_certificate_statement(&self, network: &Network) -> Statement {
-        self.to_statement(network, self.ends_view())
+        self.to_statement(network.generation, self.ends_view())
     }
 
-    fn to_statement(self, network: &Network, has_seed: bool) -> Statement {
-        let vote = [network.get_domain("morrow/v1/vote"), encode(&self)].concat();
+    pub(crate) fn to_statement(self, generation: Digest, has_seed: bool) -> Statement {
+        let vote = [encode_domain("morrow/v1/vote", generation), encode(&self)].concat();
         // The seed message names no block and no vote kind, so each view has exactly one seed.
         let seed_view = self.get_view().filter(|_| has_seed);
-        let seed =
-            seed_view.map(|view| [network.get_domain("morrow/v1/seed"), encode(&view)].concat());
+        let seed = seed_view
+            .map(|view| [encode_domain("morrow/v1/seed", generation), encode(&view)].concat());
         Statement { vote, seed }
     }
 

@@ -4,9 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::GroupVerifier;
 use morrow_dkg::{ChangeFile, MessageSet, ProposedChange, ResharingError, Roster};
-use morrow_types::{Configuration, Genesis, MAX_TEXT_FILE_BYTES, PROTOCOL_VERSIONS};
+use morrow_types::{Configuration, Genesis, LogVerifier, MAX_TEXT_FILE_BYTES, PROTOCOL_VERSIONS};
 
 use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
@@ -22,7 +21,7 @@ pub const INCOMPLETE_MESSAGE: &str =
 pub fn load_change(
     channel: &Path,
     genesis: &Genesis,
-    verifier: &GroupVerifier,
+    verifier: &LogVerifier,
 ) -> Result<ProposedChange> {
     let (path, max_bytes) = (channel.join(CHANGE_FILE_NAME), MAX_TEXT_FILE_BYTES as usize);
     let bytes = read_untrusted_file(&path, max_bytes + 1)

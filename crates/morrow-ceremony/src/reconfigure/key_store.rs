@@ -11,13 +11,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
-use morrow_crypto::{Digest, GroupVerifier};
+use morrow_crypto::Digest;
 use morrow_dkg::ProposedChange;
 use morrow_node::{
     Config, MemberKeys, StoredIdentity, get_key_directory, get_share_label, list_card_files,
 };
 use morrow_storage::{FileDisk, open_reader, read_epochs};
-use morrow_types::{ClockState, Configuration, EpochRecord, Genesis};
+use morrow_types::{ClockState, Configuration, EpochRecord, Genesis, LogVerifier};
 use serde::{Deserialize, Serialize};
 
 use super::change_file::{load_change, read_decided_configuration};
@@ -40,7 +40,7 @@ pub struct KeyStore {
     pub(super) key_error: Option<anyhow::Error>,
     /// The error of the first card secret that did not load.
     pub(super) card_error: OnceLock<anyhow::Error>,
-    verifier: GroupVerifier,
+    verifier: LogVerifier,
 }
 
 /// A change that the member's own files do not show to be superseded.

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_client::{BranchSurvey, Client, ClientConfig, ClientError, Connector, NodeList};
-use morrow_crypto::GroupVerifier;
-use morrow_types::{Configuration, Genesis, Handover, Height};
+use morrow_types::{Configuration, Genesis, Handover, Height, LogVerifier};
 
 /// How long to wait for each further answer once enough validators have answered.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,7 +19,7 @@ pub struct RunningNetwork {
     /// The network's genesis.
     pub genesis: Genesis,
     /// Verifies certificates under the group key.
-    pub verifier: GroupVerifier,
+    pub verifier: LogVerifier,
     /// At least one.
     pub connectors: Vec<Connector>,
 }
@@ -67,7 +66,7 @@ impl RunningNetwork {
         let are_equal = answers.iter().all(|answer| *answer == answers[0]);
         let mut handovers = Vec::from_iter(answers.into_iter().flatten());
         if !are_equal {
-            let verifier = Arc::new(GroupVerifier::new(&self.genesis.threshold.get_group_key())?);
+            let verifier = Arc::new(LogVerifier::new(self.genesis.to_trust_table()?)?);
             let survey = BranchSurvey::new(network, verifier, self.connectors.clone());
             run_future(async {
                 anyhow::ensure!(
@@ -85,7 +84,7 @@ impl RunningNetwork {
 
     /// A validator can miss or conceal a handover, so only a quorum of the members can deny it.
     pub(super) fn has_epoch_started(&self, epoch: u64) -> Result<bool> {
-        let verifier = Arc::new(GroupVerifier::new(&self.genesis.threshold.get_group_key())?);
+        let verifier = Arc::new(LogVerifier::new(self.genesis.to_trust_table()?)?);
         let (network, connectors) = (self.genesis.to_network(), self.connectors.clone());
         let client =
             Client::from_connectors(network, verifier, connectors, ClientConfig::default())?;

@@ -26,10 +26,9 @@ pub use config::SubmitterConfig;
 use lag::BlockHistory;
 use link::Link;
 use morrow_api::{Answer, BusyReason, Inclusion};
-use morrow_crypto::CertificateVerifier;
 use morrow_types::{
-    CertifiedHeader, Configuration, Height, MAX_MEMBER_IDS, Network, Transfer, ValidatorIndex,
-    ValidatorSet,
+    CertifiedHeader, Configuration, HeaderVerifier, Height, MAX_MEMBER_IDS, Network, Transfer,
+    ValidatorIndex, ValidatorSet,
 };
 use overload::{Backlog, LoadPauses};
 use routing::SendGroup;
@@ -215,7 +214,7 @@ impl<C> Submitter<C> {
     /// Validators in `config` that `network` does not have are ignored.
     pub fn new(
         network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
+        verifier: Arc<dyn HeaderVerifier>,
         config: SubmitterConfig,
         now: Duration,
     ) -> Self {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use morrow_crypto::CertificateVerifier;
 use morrow_types::{
-    BranchPosition, Handover, Height, Network, RecoveryHistory, get_fault_count, hash_lane_indexes,
+    BranchPosition, Handover, Height, LogVerifier, Network, RecoveryHistory, get_fault_count,
+    hash_lane_indexes,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -67,11 +67,7 @@ pub(super) fn get_block_age(block: &BranchPosition) -> Duration {
 
 impl BranchSurvey {
     /// `connectors` starts with the preferred node.
-    pub fn new(
-        network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
-        connectors: Vec<Connector>,
-    ) -> Self {
+    pub fn new(network: Network, verifier: Arc<LogVerifier>, connectors: Vec<Connector>) -> Self {
         Self {
             nodes: HeaderSource {
                 network,

@@ -5,8 +5,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use morrow_api::{NodeList, NodeListError};
-use morrow_crypto::{CertificateVerifier, PublicKey};
-use morrow_types::{MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex};
+use morrow_crypto::PublicKey;
+use morrow_types::{
+    LogVerifier, MAX_MEMBER_IDS, Network, Parameters, Transfer, TransferId, ValidatorIndex,
+};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::driver::{Command, Completion, Driver};
@@ -55,7 +57,7 @@ impl Default for ClientConfig {
 
 pub(super) struct Shared {
     pub network: Network,
-    pub verifier: Arc<dyn CertificateVerifier>,
+    pub verifier: Arc<LogVerifier>,
     /// The preferred validator, then the others in random order.
     pub connectors: Vec<(ValidatorIndex, Connector)>,
     pub submitter_config: SubmitterConfig,
@@ -81,7 +83,7 @@ impl Client {
     /// `verifier` must hold the group key of `network`. `Genesis::load` returns both.
     pub fn new(
         network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
+        verifier: Arc<LogVerifier>,
         nodes: &NodeList,
         config: ClientConfig,
     ) -> Result<Self, ClientError> {
@@ -100,7 +102,7 @@ impl Client {
     /// reports a validator index, it is a position in `connectors`.
     pub fn from_connectors(
         network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
+        verifier: Arc<LogVerifier>,
         connectors: Vec<Connector>,
         config: ClientConfig,
     ) -> Result<Self, ClientError> {
@@ -118,7 +120,7 @@ impl Client {
 
     fn create(
         network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
+        verifier: Arc<LogVerifier>,
         mut connectors: BTreeMap<ValidatorIndex, Connector>,
         first_index: ValidatorIndex,
         config: ClientConfig,
@@ -205,8 +207,8 @@ impl Client {
     }
 
     /// Returns the verifier of the network's certificates.
-    pub fn get_verifier(&self) -> &dyn CertificateVerifier {
-        &*self.shared.verifier
+    pub fn get_verifier(&self) -> &LogVerifier {
+        &self.shared.verifier
     }
 
     /// Returns a verifier of the network's receipts, with an empty cache.

@@ -349,7 +349,7 @@ impl EpochTracker {
             network, verifier, ..
         } = &self.headers;
         let configuration = connector
-            .get_configuration(epoch, network, &**verifier)
+            .get_configuration(epoch, network, verifier)
             .await?;
         self.needs_survey.fetch_or(epoch > 0, Ordering::Relaxed);
         if self.is_abandoned(&configuration.1) {

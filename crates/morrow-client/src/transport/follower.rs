@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use morrow_api::proto;
-use morrow_crypto::CertificateVerifier;
-use morrow_types::{BranchPosition, Height, Network, RecoveryHistory};
+use morrow_types::{BranchPosition, Height, LogVerifier, Network, RecoveryHistory};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -90,7 +89,7 @@ impl Follower {
     /// Starts with the first of `connectors`. Panics if there is none.
     pub fn new(
         network: Network,
-        verifier: Arc<dyn CertificateVerifier>,
+        verifier: Arc<LogVerifier>,
         connectors: Vec<Connector>,
         config: FollowConfig,
     ) -> Self {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use morrow_api::NEXT_HEIGHT_KEY;
 use morrow_api::proto::{self, StreamBlocksRequest};
-use morrow_crypto::CertificateVerifier;
 use morrow_types::{
-    BlockChunk, ClockState, Height, LogHeader, Network, RecoveryHistory, hash_lane_indexes,
+    BlockChunk, ClockState, Height, LogHeader, LogVerifier, Network, RecoveryHistory,
+    hash_lane_indexes,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -91,7 +91,7 @@ pub fn is_recent(network: &Network, header: &LogHeader) -> bool {
 
 pub(super) struct HeaderSource {
     pub network: Network,
-    pub verifier: Arc<dyn CertificateVerifier>,
+    pub verifier: Arc<LogVerifier>,
     /// The preferred validator is first.
     pub connectors: Vec<Connector>,
 }
@@ -131,7 +131,7 @@ impl HeaderSource {
         height: Option<Height>,
     ) -> impl Stream<Item = Result<LogHeader, ClientError>> + Unpin {
         self.hedge_requests(move |connector| {
-            connector.fetch_header(height, &self.network, &*self.verifier)
+            connector.fetch_header(height, &self.network, &self.verifier)
         })
     }
 
@@ -172,7 +172,7 @@ impl Connector {
         &self,
         height: Option<Height>,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<LogHeader, ClientError> {
         let chunk = self.fetch_first_chunk(height, network, verifier).await?;
         Ok(chunk.certified.header)
@@ -183,7 +183,7 @@ impl Connector {
         &self,
         height: Option<Height>,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<BlockChunk, ClientError> {
         // Each request opens a connection, so each needs a whole timeout on a distant link.
         let height = match height {
@@ -211,7 +211,7 @@ impl Connector {
 pub(super) async fn request_first_chunk(
     connector: &Connector,
     network: &Network,
-    verifier: &dyn CertificateVerifier,
+    verifier: &LogVerifier,
     height: Height,
 ) -> Result<BlockChunk, ClientError> {
     let message = (read_first_message(connector, height).await)

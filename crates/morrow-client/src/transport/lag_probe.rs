@@ -6,8 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_crypto::CertificateVerifier;
-use morrow_types::{Height, Network};
+use morrow_types::{Height, LogVerifier, Network};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -17,14 +16,14 @@ use super::headers::request_first_chunk;
 
 pub struct LagProbe {
     network: Network,
-    verifier: Arc<dyn CertificateVerifier>,
+    verifier: Arc<LogVerifier>,
     /// The number of blocks in one stall timeout, at the latest probe.
     max_lag_blocks: u64,
     probes: JoinSet<Option<Height>>,
 }
 
 impl LagProbe {
-    pub fn new(network: Network, verifier: Arc<dyn CertificateVerifier>) -> Self {
+    pub fn new(network: Network, verifier: Arc<LogVerifier>) -> Self {
         Self {
             network,
             verifier,
@@ -48,7 +47,7 @@ impl LagProbe {
         let from_height = height.0.saturating_add(2 * self.max_lag_blocks);
         let (network, verifier) = (self.network, self.verifier.clone());
         self.probes.spawn(async move {
-            let probe = request_first_chunk(&connector, &network, &*verifier, Height(from_height));
+            let probe = request_first_chunk(&connector, &network, &verifier, Height(from_height));
             let chunk = timeout(stall_timeout, probe).await.ok()?.ok()?;
             Some(chunk.certified.header.height)
         });

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use morrow_api::proto::{self, membership_client::MembershipClient};
-use morrow_crypto::CertificateVerifier;
 use morrow_types::{
-    BranchPosition, Configuration, Genesis, Handover, MemberId, Network, Package, encode,
+    BranchPosition, Configuration, Genesis, Handover, LogVerifier, MemberId, Network, Package,
+    encode,
 };
 
 use super::{Client, ClientError, Connector, await_response};
@@ -37,7 +37,7 @@ impl Connector {
         &self,
         epoch: u64,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<(Arc<Configuration>, BranchPosition), ClientError> {
         let configuration = if epoch == 0 {
             let response = self.request_handover(Some(epoch)).await?;
@@ -82,7 +82,7 @@ impl Connector {
         &self,
         epoch: Option<u64>,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<Option<Arc<Handover>>, ClientError> {
         let decode = |response: proto::GetHandoverResponse| {
             if response.handover.is_empty() {

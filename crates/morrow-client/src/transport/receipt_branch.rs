@@ -108,7 +108,7 @@ impl EpochTracker {
     ) -> BlockStatus {
         let (source, height) = (&self.headers, header.height);
         let mut answers = source.hedge_requests(|connector| {
-            connector.fetch_first_chunk(Some(height), &source.network, &*source.verifier)
+            connector.fetch_first_chunk(Some(height), &source.network, &source.verifier)
         });
         let (mut deadline, mut failure_count) = (Instant::now() + 2 * REQUEST_TIMEOUT, 0);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {

@@ -7,8 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use morrow_api::OBSERVER_INDEX;
 use morrow_api::proto::GetStatusResponse;
-use morrow_crypto::CertificateVerifier;
-use morrow_types::{Configuration, Network, get_quorum};
+use morrow_types::{Configuration, LogVerifier, Network, get_quorum};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Connector;
@@ -47,7 +46,7 @@ impl NodeSurvey {
     /// recognized too, by the handover that another node proves.
     pub async fn query_nodes(
         connectors: &[Connector],
-        genesis: Option<(&Network, &dyn CertificateVerifier)>,
+        genesis: Option<(&Network, &LogVerifier)>,
     ) -> Self {
         let queries = connectors.iter().map(|connector| async move {
             (timeout(NODE_TIMEOUT, query_node(connector, genesis)).await).ok()?
@@ -74,7 +73,7 @@ impl NodeSurvey {
     /// for a list that needs an update, and passes each survey to `handle_survey`.
     pub async fn monitor_nodes(
         connectors: &[Connector],
-        genesis: (&Network, &dyn CertificateVerifier),
+        genesis: (&Network, &LogVerifier),
         get_epoch: impl Fn() -> u64,
         mut handle_survey: impl FnMut(Self),
     ) -> Infallible {
@@ -176,7 +175,7 @@ impl NodeSurvey {
 
 async fn query_node(
     connector: &Connector,
-    genesis: Option<(&Network, &dyn CertificateVerifier)>,
+    genesis: Option<(&Network, &LogVerifier)>,
 ) -> Option<(GetStatusResponse, Option<Arc<Configuration>>)> {
     let status = connector.get_status().await.ok()?;
     let handover = match genesis {

@@ -9,7 +9,7 @@ use crate::support::{START_UNIX_MS, TestLog, sign_transfers};
 fn verify_json(log: &TestLog, json: Value) -> Option<Receipt> {
     parse_strict_json::<ReceiptFile>(&json.to_string())
         .ok()?
-        .verify(&log.network, &*log.verifier)
+        .verify(&log.network, &log.verifier)
         .ok()
 }
 

@@ -26,6 +26,7 @@ pub fn create_network() -> Network {
     Network {
         origin: None,
         id: Digest([1; 32]),
+        generation: Digest([1; 32]),
         validator_count: 4,
         quorum: 3,
         parameters: Parameters {

@@ -42,6 +42,7 @@ impl Fixture {
     pub fn get_other_network(&self) -> Network {
         Network {
             id: Digest([9; 32]),
+            generation: Digest([9; 32]),
             ..self.network
         }
     }

@@ -11,3 +11,4 @@ mod network;
 mod report_codec;
 mod tampering;
 mod transfer;
+mod trust;

@@ -8,23 +8,22 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use morrow_client::{ChainVerifier, VerifiedBlock};
-use morrow_crypto::GroupVerifier;
 use morrow_payments::LogSpan;
 use morrow_storage::ArchiveReader;
-use morrow_types::{BlockChunk, ClockState, Height, Network, TransferId};
+use morrow_types::{BlockChunk, ClockState, Height, LogVerifier, Network, TransferId};
 
 pub struct ArchiveFile {
     reader: ArchiveReader<BufReader<File>>,
     chain: ChainVerifier,
     network: Network,
-    verifier: Arc<GroupVerifier>,
+    verifier: Arc<LogVerifier>,
     error_context: String,
     /// The blocks that were returned since the latest seek.
     pub span: Option<LogSpan>,
 }
 
 impl ArchiveFile {
-    pub fn open(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -> Result<Self> {
+    pub fn open(path: &Path, network: Network, verifier: Arc<LogVerifier>) -> Result<Self> {
         let error_context = format!("cannot verify {}", path.display());
         let open = || {
             anyhow::Ok(ArchiveReader::new(
@@ -52,7 +51,7 @@ impl ArchiveFile {
     }
 
     pub fn verify_handovers(&self) -> Result<()> {
-        let result = self.reader.verify_handovers(&self.network, &*self.verifier);
+        let result = self.reader.verify_handovers(&self.network, &self.verifier);
         result.map(drop).with_context(|| self.error_context.clone())
     }
 

@@ -10,9 +10,8 @@ use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, OBSERVER_IN
 use morrow_client::{
     Client, ClientConfig, Connector, NodeSurvey, claims_membership, get_first_status,
 };
-use morrow_crypto::GroupVerifier;
 use morrow_node::GENESIS_FILE_NAME;
-use morrow_types::{Genesis, KeyOrigin, Network, ValidatorIndex};
+use morrow_types::{Genesis, KeyOrigin, LogVerifier, Network, ValidatorIndex};
 use tokio::task::JoinSet;
 
 use crate::output::UsageError;
@@ -220,12 +219,12 @@ impl NodeArguments {
 
 impl ConnectionArguments {
     /// Loads and validates genesis.
-    pub fn load_network(&self) -> Result<(Network, Arc<GroupVerifier>)> {
+    pub fn load_network(&self) -> Result<(Network, Arc<LogVerifier>)> {
         let (genesis, verifier) = self.load_genesis()?;
         Ok((genesis.to_network(), Arc::new(verifier)))
     }
 
-    pub fn load_genesis(&self) -> Result<(Genesis, GroupVerifier)> {
+    pub fn load_genesis(&self) -> Result<(Genesis, LogVerifier)> {
         let path = resolve_path(&self.genesis, &self.nodes.directory, GENESIS_FILE_NAME);
         Ok(Genesis::load(&path)?)
     }
@@ -255,16 +254,16 @@ impl ConnectionArguments {
 }
 
 /// Loads and validates the genesis file at `path`.
-pub fn load_network(path: &Path) -> Result<(Network, Arc<GroupVerifier>)> {
+pub fn load_network(path: &Path) -> Result<(Network, Arc<LogVerifier>)> {
     let (genesis, verifier) = Genesis::load(path)?;
     Ok((genesis.to_network(), Arc::new(verifier)))
 }
 
 /// A development network serves every local user, so its clients accept any user's server.
 fn configure_client(
-    (genesis, verifier): (Genesis, GroupVerifier),
+    (genesis, verifier): (Genesis, LogVerifier),
     config: &mut ClientConfig,
-) -> (Network, Arc<GroupVerifier>) {
+) -> (Network, Arc<LogVerifier>) {
     config.allows_any_server_user = genesis.key_origin == KeyOrigin::Dealer;
     (genesis.to_network(), Arc::new(verifier))
 }

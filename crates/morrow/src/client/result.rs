@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use morrow_client::ReceiptFile;
-use morrow_crypto::{GroupVerifier, PublicKey};
+use morrow_crypto::PublicKey;
 use morrow_payments::{Payment, Settlement};
-use morrow_types::{Height, Network, Receipt, TransferId, read_text_file};
+use morrow_types::{Height, LogVerifier, Network, Receipt, TransferId, read_text_file};
 use serde::Serialize;
 
 use crate::output::{print_json, print_line};
@@ -158,7 +158,7 @@ impl fmt::Display for TransferResult {
 pub fn read_receipt_file(
     path: &Path,
     network: &Network,
-    verifier: &GroupVerifier,
+    verifier: &LogVerifier,
 ) -> Result<Receipt> {
     let file: ReceiptFile = morrow_types::parse_strict_json(&read_text_file(path)?)
         .with_context(|| format!("{} is not a receipt file", path.display()))?;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use morrow_client::{ChainError, VerifiedBlock};
 use morrow_core::MAX_SYNC_WAIT;
-use morrow_crypto::{Digest, GroupVerifier, PublicKey};
+use morrow_crypto::{Digest, PublicKey};
 use morrow_keys::create_file_atomically;
 use morrow_storage::{FileDisk, export_archive, open_reader};
-use morrow_types::{Height, MerkleTree, Network, Receipt, TransferId, hash_leaf};
+use morrow_types::{Height, LogVerifier, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;
 
 use super::follow::create_block_printer;
@@ -235,7 +235,7 @@ fn verify_file(arguments: VerifyArguments) -> Result<()> {
     print_summary(&summary, arguments.common.json)
 }
 
-fn verify_archive(path: &Path, network: Network, verifier: Arc<GroupVerifier>) -> Result<Summary> {
+fn verify_archive(path: &Path, network: Network, verifier: Arc<LogVerifier>) -> Result<Summary> {
     let mut summary = Summary::default();
     let mut archive = ArchiveFile::open(path, network, verifier)?;
     archive.verify_handovers()?;

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::{Bls, Digest, GroupVerifier, KeySet};
+use morrow_crypto::{Bls, Digest, KeySet};
 use morrow_node::Config;
 use morrow_storage::{FileDisk, read_epochs, read_evidence, read_evidence_copies};
 use morrow_types::{
-    Configuration, EpochMember, EpochRecord, Evidence, Genesis, Handover, MemberId, Network,
-    encode, read_text_file,
+    Configuration, EpochMember, EpochRecord, Evidence, Genesis, Handover, LogVerifier, MemberId,
+    Network, encode, read_text_file,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ struct Record {
 struct EvidenceVerifier {
     network: Network,
     genesis: Configuration,
-    group_verifier: GroupVerifier,
+    group_verifier: LogVerifier,
     keys_by_epoch: BTreeMap<u64, KeySet<Bls>>,
 }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use morrow_client::{Client, ClientConfig};
-use morrow_crypto::GroupVerifier;
 use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Reference, StateFile};
+use morrow_types::LogVerifier;
 use serde_json::json;
 
 use crate::client::account::AccountArguments;
@@ -128,7 +128,7 @@ async fn read_log(client: &Client, state_file: &StateFile, skips_pruned: bool) -
 async fn import_archives(
     state_file: &StateFile,
     paths: &[PathBuf],
-    verifier: &Arc<GroupVerifier>,
+    verifier: &Arc<LogVerifier>,
 ) -> Result<()> {
     let mut import = LogImport::new(state_file);
     let mut previous_span: Option<LogSpan> = None;

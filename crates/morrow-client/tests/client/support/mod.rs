@@ -7,10 +7,10 @@ pub mod proxy;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use morrow_crypto::{Bls, Dealing, Digest, GroupVerifier, SigningKey, deal_keys};
+use morrow_crypto::{Bls, Dealing, Digest, SigningKey, deal_keys};
 use morrow_types::{
     BlockBody, BlockChunk, CertifiedHeader, ClockState, Configuration, DurableBlock, Genesis,
-    Handover, Height, LogHeader, MerkleTree, Network, Parameters, Receipt, Transfer,
+    Handover, Height, LogHeader, LogVerifier, MerkleTree, Network, Parameters, Receipt, Transfer,
     TransferFields, TransferId, TransferKey, TransferList, View, get_quorum, hash_lane_indexes,
     hash_leaf,
 };
@@ -25,7 +25,7 @@ pub struct TestLog {
     pub genesis: Genesis,
     pub network: Network,
     pub handover: Option<Handover>,
-    pub verifier: Arc<GroupVerifier>,
+    pub verifier: Arc<LogVerifier>,
     pub blocks: Vec<Arc<DurableBlock>>,
     /// The whole log before the latest [`Self::recover_from`].
     pub previous_blocks: Vec<Arc<DurableBlock>>,
@@ -42,7 +42,7 @@ impl TestLog {
         let (genesis, _) = Genesis::deal::<Bls>(validator_count, quorum, parameters, seed);
         Self {
             network: genesis.to_network(),
-            verifier: Arc::new(GroupVerifier::new(&genesis.threshold.get_group_key()).unwrap()),
+            verifier: Arc::new(LogVerifier::new(genesis.to_trust_table().unwrap()).unwrap()),
             blocks: Vec::new(),
             lane_indexes: Vec::new(),
             dealing: deal_keys::<Bls>(validator_count, quorum, seed),

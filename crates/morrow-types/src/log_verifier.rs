@@ -1,0 +1,182 @@
+//! Verifies the durability certificates of a whole log, across its keys and generations.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use morrow_crypto::{CertificateVerifier, GroupKey, GroupVerifier, KeyError};
+
+use crate::{CertifiedHeader, ChangeError, Handover, Network, ProofError, TrustError, TrustTable};
+
+/// Checks the durability certificate of a header.
+pub trait HeaderVerifier: Send + Sync {
+    /// Succeeds if a quorum of `network` has certified the header.
+    fn verify_header(
+        &self,
+        network: &Network,
+        certified: &CertifiedHeader,
+    ) -> Result<(), ProofError>;
+}
+
+/// One group key, in `network.generation`. The caller must know that both belong to the height.
+impl<T: CertificateVerifier + ?Sized> HeaderVerifier for T {
+    fn verify_header(
+        &self,
+        network: &Network,
+        certified: &CertifiedHeader,
+    ) -> Result<(), ProofError> {
+        certified.verify_signature(network.generation, self)
+    }
+}
+
+/// Validates a group key and prepares it for verification.
+pub type KeyLoader =
+    Arc<dyn Fn(&GroupKey) -> Result<Arc<dyn CertificateVerifier>, KeyError> + Send + Sync>;
+
+/// A [`TrustTable`] with prepared keys. All holders of a reference see each key that it learns,
+/// whereas a clone learns separately.
+pub struct LogVerifier {
+    load_key: KeyLoader,
+    state: RwLock<Arc<PreparedTable>>,
+}
+
+struct PreparedTable {
+    table: TrustTable,
+    /// Has the key of every row.
+    keys: BTreeMap<GroupKey, Arc<dyn CertificateVerifier>>,
+}
+
+impl PreparedTable {
+    fn new(
+        table: TrustTable,
+        previous: Option<&Self>,
+        load_key: &KeyLoader,
+    ) -> Result<Self, KeyError> {
+        let mut keys = previous.map_or_else(BTreeMap::new, |it| it.keys.clone());
+        for row in table.get_rows() {
+            if let Entry::Vacant(entry) = keys.entry(row.group_key) {
+                entry.insert(load_key(&row.group_key)?);
+            }
+        }
+        Ok(Self { table, keys })
+    }
+
+    fn verify_certified(&self, certified: &CertifiedHeader) -> Result<(), ProofError> {
+        let (header, row) = (
+            &certified.header,
+            self.table.get_row(certified.header.height),
+        );
+        let (height, epoch) = (header.height, header.view.get_epoch());
+        match certified.verify_signature(row.generation, &*self.keys[&row.group_key]) {
+            Ok(()) if self.table.excludes_header(header) => Err(ProofError::Withdrawn(height)),
+            Err(_) if epoch > row.epoch && row == self.table.get_last_row() => {
+                Err(ProofError::UnknownKey { height, epoch })
+            }
+            result => result,
+        }
+    }
+}
+
+impl LogVerifier {
+    /// Prepares the BLS12-381 keys of `table`.
+    pub fn new(table: TrustTable) -> Result<Self, KeyError> {
+        let load_key: KeyLoader = Arc::new(|key| Ok(Arc::new(GroupVerifier::new(key)?)));
+        Self::with_key_loader(table, load_key)
+    }
+
+    /// Like [`Self::new`], for any curve.
+    pub fn with_key_loader(table: TrustTable, load_key: KeyLoader) -> Result<Self, KeyError> {
+        let state = RwLock::new(Arc::new(PreparedTable::new(table, None, &load_key)?));
+        Ok(Self { load_key, state })
+    }
+
+    /// Returns the table, with every key learned so far.
+    pub fn get_table(&self) -> TrustTable {
+        self.get_state().table.clone()
+    }
+
+    /// Verifies the certificate under the generation and the key that the header's height selects.
+    pub fn verify_certified(&self, certified: &CertifiedHeader) -> Result<(), ProofError> {
+        self.get_state().verify_certified(certified)
+    }
+
+    /// Adopts the keys of `handover` and of its earlier links, each after its verification. Returns
+    /// whether the table has changed. The keys before an invalid link stay.
+    pub fn add_handover(&self, handover: &Handover) -> Result<bool, TrustError> {
+        handover.verify_contents()?;
+        let mut has_changed = false;
+        for link in &handover.earlier_links {
+            if !link.is_bound_to_header() {
+                return Err(ChangeError::InvalidHandover.into());
+            }
+            has_changed |= self.add_certified_key(&link.certified, link.group_key)?;
+        }
+        let group_key = handover.configuration.threshold.get_group_key();
+        Ok(self.add_certified_key(&handover.certified, group_key)? || has_changed)
+    }
+
+    /// Verifies under the write lock. Otherwise another call could retire the signing key between
+    /// the verification and the insertion.
+    fn add_certified_key(
+        &self,
+        certified: &CertifiedHeader,
+        group_key: GroupKey,
+    ) -> Result<bool, TrustError> {
+        self.update_table(|current, table| {
+            (current.verify_certified(certified)).map_err(|_| ChangeError::InvalidHandover)?;
+            table.add_key(&certified.header, group_key)
+        })
+    }
+
+    /// Applies [`TrustTable::merge`].
+    pub fn merge_table(&self, other: &TrustTable) -> Result<bool, TrustError> {
+        self.update_table(|_, table| table.merge(other))
+    }
+
+    fn get_state(&self) -> Arc<PreparedTable> {
+        let state = self.state.read().unwrap_or_else(PoisonError::into_inner);
+        state.clone()
+    }
+
+    /// `update` returns whether it has changed the table. An error changes nothing.
+    fn update_table(
+        &self,
+        update: impl FnOnce(&PreparedTable, &mut TrustTable) -> Result<bool, TrustError>,
+    ) -> Result<bool, TrustError> {
+        let mut state = self.state.write().unwrap_or_else(PoisonError::into_inner);
+        let mut table = state.table.clone();
+        let has_changed = update(&state, &mut table)?;
+        if has_changed {
+            *state = Arc::new(PreparedTable::new(table, Some(&state), &self.load_key)?);
+        }
+        Ok(has_changed)
+    }
+}
+
+impl HeaderVerifier for LogVerifier {
+    fn verify_header(
+        &self,
+        network: &Network,
+        certified: &CertifiedHeader,
+    ) -> Result<(), ProofError> {
+        let state = self.get_state();
+        if network.id != state.table.get_network_id() {
+            return Err(ProofError::InvalidCertificate(certified.header.height));
+        }
+        state.verify_certified(certified)
+    }
+}
+
+impl Clone for LogVerifier {
+    fn clone(&self) -> Self {
+        Self {
+            load_key: self.load_key.clone(),
+            state: RwLock::new(self.get_state()),
+        }
+    }
+}
+
+impl std::fmt::Debug for LogVerifier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.get_state().table.fmt(formatter)
+    }
+}
