@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use morrow_core::{BoundaryRules, MachineFactory, ManagerSetup};
 use morrow_crypto::{Bls, KeySet};
-use morrow_types::{Genesis, MemberId, Network};
+use morrow_types::{Genesis, LogVerifier, MemberId, Network};
 
 use crate::{Config, FileKeyring};
 
@@ -26,13 +26,15 @@ pub struct Setup {
     pub keyring: Arc<FileKeyring>,
     /// Verifies with the keys of `genesis`.
     pub verifier: Arc<KeySet<Bls>>,
+    /// Verifies headers and handovers. It learns the key of each epoch that the validator enters.
+    pub log_verifier: Arc<LogVerifier>,
 }
 
 impl Setup {
     /// Loads the configuration file at `config_path` and the files that it names.
     pub fn load(config_path: &Path) -> Result<Self> {
         let config = Config::load(config_path)?;
-        let (genesis, _) = Genesis::load(&config.genesis)?;
+        let (genesis, log_verifier) = Genesis::load(&config.genesis)?;
         config.check_address_count(genesis.validators.len())?;
         let keyring = Arc::new(FileKeyring::load(&config, &genesis)?);
         let verifier = keyring
@@ -46,6 +48,7 @@ impl Setup {
             index: keyring.member,
             keyring,
             verifier,
+            log_verifier: Arc::new(log_verifier),
         })
     }
 
@@ -53,6 +56,7 @@ impl Setup {
     pub fn create_manager_setup(&self, create_machine: MachineFactory) -> ManagerSetup {
         ManagerSetup {
             network: self.network,
+            log_verifier: self.log_verifier.clone(),
             genesis: self.keyring.get_genesis().clone(),
             member: self.index,
             seed: rand::random(),

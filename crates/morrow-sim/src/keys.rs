@@ -7,11 +7,12 @@ use morrow_crypto::{
     SignedMessage, SigningKey, Verifier, deal_keys,
 };
 use morrow_types::{
-    Change, Configuration, Genesis, KeyLoader, LogVerifier, Network, TransferRef, get_quorum,
+    Change, Configuration, Genesis, KeyLoader, LogVerifier, Network, TransferRef, TrustTable,
+    get_quorum,
 };
 
 use crate::random::derive_seed;
-use crate::weak_components::WeakVerifier;
+use crate::weak_components::{WeakVerifier, weaken_key_loader};
 use crate::{Crypto, Scenario, Weakening};
 
 type EpochDealer = dyn Fn(Change, Option<[u8; 32]>) -> EpochSecrets + Send + Sync;
@@ -43,6 +44,8 @@ pub(crate) struct Keys {
     pub strict_verifier: Arc<dyn Verifier>,
     /// What clients verify receipts with.
     pub log_verifier: Arc<LogVerifier>,
+    genesis_table: TrustTable,
+    load_key: KeyLoader,
     /// Holds the group secret, from which the checkers compute each view's only valid seed.
     pub dealing: Dealing,
     pub sign_message: fn(&SigningKey, &[u8]) -> Signature,
@@ -55,6 +58,13 @@ impl Keys {
             Crypto::Model => Self::deal::<Model>(scenario),
             Crypto::Bls => Self::deal::<Bls>(scenario),
         }
+    }
+
+    /// Returns the verifier of a starting validator, which knows only the key of genesis.
+    pub fn create_log_verifier(&self, weakening: Option<Weakening>) -> LogVerifier {
+        let load_key = weaken_key_loader(self.load_key.clone(), weakening);
+        LogVerifier::with_key_loader(self.genesis_table.clone(), load_key)
+            .expect("dealt keys are valid")
     }
 
     pub fn get_genesis_secrets(&self) -> EpochSecrets {
@@ -101,9 +111,11 @@ impl Keys {
             .to_trust_table()
             .expect("a dealt genesis has one row");
         let load_key: KeyLoader = Arc::new(|key| Ok(Arc::new(GroupVerifier::<C>::for_curve(key)?)));
-        let log_verifier = LogVerifier::with_key_loader(table, load_key);
+        let log_verifier = LogVerifier::with_key_loader(table.clone(), load_key.clone());
         Self {
             log_verifier: Arc::new(log_verifier.expect("dealt keys are valid")),
+            genesis_table: table,
+            load_key,
             network: genesis.to_network(),
             genesis: Arc::new(configuration),
             deal_epoch: create_epoch_dealer::<C>(dealing.clone(), identities.clone(), weakening),

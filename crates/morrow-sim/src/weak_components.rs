@@ -12,17 +12,17 @@ use morrow_crypto::{
     CertificateVerifier, CombinedSignature, ShareJob, ShareOutcome, SignedMessage, SignedShares,
     Statement, Verifier,
 };
-use morrow_types::{BatchId, DurableBlock, Envelope, Message, Network, Offense};
+use morrow_types::{BatchId, DurableBlock, Envelope, KeyLoader, Message, Network, Offense};
 
 use crate::Weakening;
 
 /// Skips the verification that `weakening` names.
-pub(crate) struct WeakVerifier {
-    pub verifier: Arc<dyn Verifier>,
+pub(crate) struct WeakVerifier<V: ?Sized = dyn Verifier> {
+    pub verifier: Arc<V>,
     pub weakening: Weakening,
 }
 
-impl CertificateVerifier for WeakVerifier {
+impl<V: CertificateVerifier + ?Sized> CertificateVerifier for WeakVerifier<V> {
     fn verify_certificate(&self, statement: &Statement, signature: &CombinedSignature) -> bool {
         self.weakening == Weakening::UnverifiedCertificates
             || self.verifier.verify_certificate(statement, signature)
@@ -45,6 +45,20 @@ impl Verifier for WeakVerifier {
 
     fn verify_identity(&self, signer: u16, statement: &Statement, shares: &SignedShares) -> bool {
         self.verifier.verify_identity(signer, statement, shares)
+    }
+}
+
+/// Returns the loader of one validator's group keys.
+pub(crate) fn weaken_key_loader(load_key: KeyLoader, weakening: Option<Weakening>) -> KeyLoader {
+    match weakening {
+        None => load_key,
+        Some(weakening) => Arc::new(move |key| {
+            let verifier = load_key(key)?;
+            Ok(Arc::new(WeakVerifier {
+                verifier,
+                weakening,
+            }))
+        }),
     }
 }
 

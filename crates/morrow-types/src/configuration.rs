@@ -187,6 +187,10 @@ impl Handover {
         // No proposal has a configuration's digest, because their hash domains differ.
         if self.certified.header.proposal != self.configuration.compute_digest()
             || self.certified.header.lanes_digest != hash_lane_indexes(&self.lane_indexes)
+            // A table bounds the view of a header under a retired key, and through it the epoch.
+            || self.certified.header.view.get_epoch() != self.get_epoch()
+            || self.earlier_links.len() > MAX_EARLIER_LINKS
+            || !(self.earlier_links).is_sorted_by(|a, b| a.get_first_height() < b.get_first_height())
         {
             return Err(ChangeError::InvalidHandover);
         }

@@ -5,7 +5,10 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use morrow_crypto::{CertificateVerifier, GroupKey, GroupVerifier, KeyError};
 
-use crate::{CertifiedHeader, ChangeError, Handover, Network, ProofError, TrustError, TrustTable};
+use crate::{
+    Certificate, CertifiedHeader, ChangeError, EpochRecord, Handover, KeyLink, Network, ProofError,
+    Subject, TrustError, TrustTable,
+};
 
 /// Checks the durability certificate of a header.
 pub trait HeaderVerifier: Send + Sync {
@@ -125,6 +128,41 @@ impl LogVerifier {
             (current.verify_certified(certified)).map_err(|_| ChangeError::InvalidHandover)?;
             table.add_key(&certified.header, group_key)
         })
+    }
+
+    /// Adopts those of `links` that follow the table's last row, each after its verification.
+    pub fn add_later_links(
+        &self,
+        links: impl IntoIterator<Item = KeyLink>,
+    ) -> Result<(), TrustError> {
+        let epoch = self.get_state().table.get_last_row().epoch;
+        for link in links.into_iter().filter(|link| link.get_epoch() > epoch) {
+            if !link.is_bound_to_header() {
+                return Err(ChangeError::InvalidHandover.into());
+            }
+            self.add_certified_key(&link.certified, link.group_key)?;
+        }
+        Ok(())
+    }
+
+    /// Adopts the keys of the handovers in an epoch log, with one verification for each new key.
+    pub fn add_stored_handovers(&self, records: &[EpochRecord]) -> Result<(), TrustError> {
+        let handovers = records.iter().filter_map(EpochRecord::get_handover);
+        let links = handovers.flat_map(|handover| handover.list_key_links());
+        self.add_later_links(
+            BTreeMap::from_iter(links.map(|link| (link.get_epoch(), link))).into_values(),
+        )
+    }
+
+    /// Returns whether `certificate` is a durability certificate under the row of its height.
+    pub fn verify_durability(&self, Certificate { subject, signature }: &Certificate) -> bool {
+        let Subject::Stored { height, .. } = *subject else {
+            return false;
+        };
+        let state = self.get_state();
+        let row = state.table.get_row(height);
+        state.keys[&row.group_key]
+            .verify_certificate(&subject.to_statement(row.generation, false), signature)
     }
 
     /// Applies [`TrustTable::merge`].

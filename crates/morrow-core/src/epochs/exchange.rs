@@ -8,6 +8,7 @@ use morrow_types::{
     get_branch_threshold, get_fault_count,
 };
 
+use super::group_keys::verify_handover;
 use super::manager::EpochManager;
 use crate::io::{Output, Priority, Sender};
 use crate::outcome::ChangeOutcome;
@@ -217,9 +218,10 @@ impl EpochManager {
             && self.transition.is_none()
             && self.handovers.get(handover.get_epoch()).is_none()
         {
+            let verifier = Arc::clone(&self.setup.log_verifier);
             self.start_job(Priority::Block, move |worker| {
-                worker.work.certificate_count = 1;
-                let is_valid = handover.verify(worker.network, worker.verifier).is_ok();
+                worker.work.certificate_count = handover.earlier_links.len() + 1;
+                let is_valid = verify_handover(&verifier, &handover);
                 ChangeOutcome::Handover(is_valid.then_some(handover))
             });
         }

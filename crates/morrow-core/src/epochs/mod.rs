@@ -12,6 +12,7 @@ mod epoch;
 mod exchange;
 mod exchange_state;
 mod follower;
+mod group_keys;
 mod handovers;
 mod keys;
 mod manager;

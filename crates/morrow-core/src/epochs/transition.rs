@@ -50,7 +50,10 @@ impl EpochManager {
 
     /// `handover` must be verified.
     pub(super) fn begin_handover(&mut self, handover: Arc<Handover>) {
-        if self.transition.is_some() || handover.get_epoch() <= self.epoch.network.get_epoch() {
+        if self.transition.is_some()
+            || handover.get_epoch() <= self.epoch.network.get_epoch()
+            || !self.adopt_group_keys(&handover)
+        {
             return;
         }
         self.store_handover(&handover);

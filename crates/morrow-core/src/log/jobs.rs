@@ -41,7 +41,7 @@ pub(super) fn start_report_check(
             report,
             source,
             height: certified.header.height,
-            is_valid: certified.verify(worker.network, worker.verifier).is_ok(),
+            is_valid: worker.verify_header(&certified),
         }
     });
 }

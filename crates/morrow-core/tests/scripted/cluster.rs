@@ -10,7 +10,7 @@ use morrow_core::{
     ManagerSetup, MemberInput, MemberOutput, Now, Output, Refusal, Sender, Status, Ticket, Timing,
     Validator, elect_committee,
 };
-use morrow_crypto::{KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
+use morrow_crypto::{GroupVerifier, KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
 use morrow_storage::{MemoryDisk, Opened, Options, Resolution};
 use morrow_types::*;
 
@@ -81,6 +81,7 @@ pub struct Cluster {
     pub expected_configuration: Option<Arc<Configuration>>,
     /// What the keyrings hold. Jobs run with `verifier`, which a test may replace.
     genesis_verifier: Arc<KeySet<Model>>,
+    log_verifier: LogVerifier,
     pub verifier: KeySet<Model>,
     pub nodes: Vec<Node>,
     /// Every message that a validator emitted, before the filter. A broadcast has no recipient.
@@ -149,6 +150,11 @@ impl Cluster {
             genesis: Arc::new(Configuration::from_genesis(&genesis)),
             genesis_verifier: Arc::new(create_verifier()),
             verifier: create_verifier(),
+            log_verifier: LogVerifier::with_key_loader(
+                genesis.to_trust_table().unwrap(),
+                Arc::new(|key| Ok(Arc::new(GroupVerifier::<Model>::for_curve(key)?))),
+            )
+            .unwrap(),
             nodes: (0..count).map(create_node).collect(),
             sent: Vec::new(),
             answers: BTreeMap::new(),
@@ -197,6 +203,7 @@ impl Cluster {
         let discard_height = node.discard_height;
         let setup = ManagerSetup {
             network: self.network,
+            log_verifier: Arc::new(self.log_verifier.clone()),
             member: to_member(index),
             seed,
             recover: false,

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use morrow_crypto::GroupVerifier;
 use morrow_storage::Opened;
-use morrow_types::{Configuration, DataRecord, EpochRecord, Genesis};
+use morrow_types::{Configuration, DataRecord, EpochRecord, Genesis, LogVerifier};
 
 /// Stores and restores each record of the quarantined files that verifies against `genesis`.
 pub fn recover_records(opened: &mut Opened, genesis: &Genesis) -> Result<()> {
@@ -13,9 +12,12 @@ pub fn recover_records(opened: &mut Opened, genesis: &Genesis) -> Result<()> {
     let mut unverified_evidence = std::mem::take(&mut opened.unverified_evidence);
     let network = genesis.to_network();
     let first = Arc::new(Configuration::from_genesis(genesis));
-    let verifier = GroupVerifier::new(&first.threshold.get_group_key())?;
+    let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
+    if !epochs.is_empty() {
+        verifier.add_stored_handovers(&opened.restored.epochs)?;
+    }
     epochs.retain(|record| {
-        (record.get_handover()).is_none_or(|handover| handover.verify(&network, &verifier).is_ok())
+        (record.get_handover()).is_none_or(|handover| verifier.add_handover(handover).is_ok())
     });
     let configurations: Vec<_> = (opened.restored.epochs.iter().chain(&epochs))
         .filter_map(|record| Some(record.get_handover()?.configuration.clone()))

@@ -21,8 +21,12 @@ impl World<'_, '_> {
     pub(super) fn create_machine(&self, process: u16, mut restored: Restored) -> DiskGate {
         let (scenario, state) = (self.scenario, &self.processes[usize::from(process)]);
         let start = u64::from(process) << 16 | u64::from(state.epoch);
+        let log_verifier = self.keys.create_log_verifier(scenario.weaken);
+        (log_verifier.add_stored_handovers(&restored.epochs))
+            .expect("a validator stores only verified handovers");
         let mut setup = ManagerSetup {
             network: self.keys.network,
+            log_verifier: Arc::new(log_verifier),
             member: MemberId::from_address(state.validator),
             seed: derive_seed(scenario.seed, "validator", start),
             recover: state.recover,

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_core::{Input, Keyring, Sender};
 use morrow_crypto::PublicKey;
 use morrow_types::{
-    Configuration, Envelope, Handover, MemberId, Message, encode, get_branch_threshold,
+    Configuration, Envelope, Handover, LogVerifier, MemberId, Message, encode, get_branch_threshold,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -74,8 +74,7 @@ impl DepartureNotices {
     pub async fn request_notice(&self, peer: MemberId, address: &str) -> Result<()> {
         let Setup {
             keyring,
-            network,
-            verifier,
+            log_verifier,
             ..
         } = &*self.setup;
         let current = keyring.roster.get_configuration();
@@ -94,7 +93,7 @@ impl DepartureNotices {
             .read_to_end(&mut bytes)
             .await?;
         let handover: Arc<Handover> = borsh::from_slice(&bytes)?;
-        handover.verify(network, &**verifier)?;
+        LogVerifier::clone(log_verifier).add_handover(&handover)?;
         ensure!(
             handover.configuration.change.has_departed(keyring.member)
                 && handover.get_epoch() >= current.change.epoch,

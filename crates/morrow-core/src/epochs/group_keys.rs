@@ -1,0 +1,40 @@
+//! How a validator learns the group key of each height.
+//!
+//! Its [`LogVerifier`] knows the key of every epoch up to the current one. It takes no block of a
+//! later epoch, so a certificate that fails is forged, and never merely too new.
+
+use morrow_types::{Handover, LogVerifier, Message, View};
+
+use super::manager::EpochManager;
+
+impl EpochManager {
+    /// Adopts the keys of the verified `handover`. Returns false if its epoch must not be entered.
+    pub(super) fn adopt_group_keys(&self, handover: &Handover) -> bool {
+        let verifier = &self.setup.log_verifier;
+        // Retired shares can forge a handover into any epoch before the last known key.
+        let is_retired = handover.get_epoch() < verifier.get_table().get_last_row().epoch;
+        (!is_retired
+            || handover
+                .configuration
+                .change
+                .has_departed(self.setup.member))
+            && verifier.add_later_links(handover.list_key_links()).is_ok()
+    }
+}
+
+/// Verifies `handover` with the keys that its links add. It changes no state, so a job may call it.
+pub(super) fn verify_handover(verifier: &LogVerifier, handover: &Handover) -> bool {
+    verifier.clone().add_handover(handover).is_ok()
+}
+
+/// Returns whether `message`, from a peer in `sender_epoch`, may need the key of an epoch after `epoch`.
+pub(super) fn needs_later_key(message: &Message, sender_epoch: u64, epoch: u64) -> bool {
+    // The handover that ends an epoch has this view, and that epoch's key.
+    let end_view = View::from_epoch(epoch + 1);
+    match message {
+        Message::BlockChunk(chunk) => chunk.certified.header.view > end_view,
+        Message::DurableHeader(block) => block.certified.header.view > end_view,
+        Message::Certificate(_) => sender_epoch > epoch,
+        _ => false,
+    }
+}
