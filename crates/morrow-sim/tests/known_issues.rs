@@ -52,11 +52,3 @@ fn known_issue_overload_of_slow_links_delays_some_receipts() {
         "known issue"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_corrected_clock_votes_while_block_time_is_ahead() {
-    let report = run_scenario(include_str!("known_issues/corrected-clock.toml"));
-    let has_stalled = report.violations.iter().any(|it| it.check == Check::Stall);
-    assert!(!has_stalled, "known issue");
-}

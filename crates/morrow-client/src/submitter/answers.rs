@@ -136,6 +136,11 @@ impl<C> Submitter<C> {
             .expiry_rule
             .count_missing_claims(&pending.expiry_claimants);
         if missing_count == 0 || self.config.trusted == Some(from) {
+            // After a jump of block time, the rest of a silent holder's backlog has expired too,
+            // although not by the client's clock. Two tokens double the rate of its resends.
+            if !pending.other_holders.is_empty() {
+                self.budgets.speculative.add_tokens(2);
+            }
             self.record_progress(now);
             return self.finish(tag, Outcome::Expired);
         }

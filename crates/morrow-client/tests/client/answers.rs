@@ -391,6 +391,19 @@ fn measure_expiry_time(create_answer: fn(u16, Duration) -> Option<Answer>) -> Du
 }
 
 #[test]
+fn backlog_of_a_silent_validator_ends_promptly_after_a_jump_of_block_time() {
+    let mut script = Script::new(|_| {});
+    let network = script.log.network;
+    let transfers =
+        Vec::from_iter((0..4_000).map(|number| sign_transfer(&network, START_UNIX_MS, number)));
+    let outcomes = script.run_backlog(&transfers, |validator, _, _| {
+        (validator != 0).then_some(Answer::Expired)
+    });
+    assert!(outcomes == vec![Outcome::Expired; 4_000]);
+    assert!(script.now < Duration::from_secs(10), "{:?}", script.now);
+}
+
+#[test]
 fn timeouts_at_an_unresponsive_validator_do_not_starve_the_probes_of_a_stall() {
     let time = measure_expiry_time(|validator, now| match (validator, now.as_secs()) {
         (0, _) => None,

@@ -3,6 +3,9 @@
 //! A certificate proves that a height was reached, but not that it is the latest. So a validator
 //! polls its peers, and its height is *confirmed* once it has synced the heights that a quorum gave
 //! in answer to a recent query.
+//!
+//! An answer names the peer's finalized height, not its durable one. Every quorum includes an honest
+//! signer of the latest durability certificate, but that signer may never have seen the certificate.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -142,21 +145,25 @@ impl HealthMonitor {
     }
 
     /// Records `claim` as the answer to the query that this run sent at `queried_at`.
+    /// `own_height` is this validator's [`HealthClaim::finalized_height`].
     pub fn record_answer(
         &mut self,
         peer: ValidatorIndex,
         queried_at: Duration,
         claim: &HealthClaim,
+        own_height: Height,
     ) {
         if claim.is_recovering || queried_at < self.valid_from {
             return;
         }
+        // This validator is a member of the quorum too, and may be its only honest signer.
+        let height = claim.finalized_height.max(own_height);
         let peer = &mut self.peers[peer.as_usize()];
         peer.answered_at = peer.answered_at.max(Some(queried_at));
-        if claim.network_height <= self.local.synced_height
+        if height <= self.local.synced_height
             || (peer.unconfirmed).is_none_or(|(time, _)| time < self.valid_from)
         {
-            peer.unconfirmed = Some((queried_at, claim.network_height));
+            peer.unconfirmed = Some((queried_at, height));
         }
         peer.confirm_height(self.local.synced_height);
         self.update_quorum_times();

@@ -322,3 +322,30 @@ fn validator_with_a_fast_clock_sends_early_ids_once_and_then_refuses_them() {
     let ticket = cluster.submit(0, &transfer);
     cluster.wait_for_receipt(ticket);
 }
+
+/// With a bare quorum, every block needs the vote of the corrected validator. With all four, a
+/// refusal of its proposals would nullify its views.
+#[test]
+fn corrected_clock_votes_and_leads_while_block_time_is_ahead() {
+    for has_bare_quorum in [true, false] {
+        let mut cluster = start_cluster(None);
+        restart_all(&mut cluster, 5 * HOUR_MS);
+        // A step during a view would put its leader on the skip list.
+        cluster.run_for(500);
+        set_clock_errors(&mut cluster, [0, -HOUR_MS, 0, 0]);
+        cluster.run_for(1000);
+        set_clock_errors(&mut cluster, [0; 4]);
+        if has_bare_quorum {
+            cluster.cut_power(3);
+        }
+        cluster.run_for(5500);
+        let before = cluster.get_status(0);
+        cluster.run_for(40_000);
+        let after = cluster.get_status(0);
+        let block_count = after.finalized_height.0 - before.finalized_height.0;
+        assert!(block_count >= 20, "block_count={block_count}");
+        let mut nullified = cluster.list_certified(0);
+        nullified.retain(|it| matches!(it, Subject::Nullify { view } if *view > before.view));
+        assert!(has_bare_quorum || nullified.is_empty(), "{nullified:?}");
+    }
+}

@@ -364,3 +364,38 @@ fn validator_that_keeps_only_its_vote_log_is_not_whole_for_a_lease() {
     );
     cluster.run_until(|cluster| cluster.get_status(3).has_retained_history);
 }
+
+/// Validators 0, 1 and 3 are a quorum of signers that never see the durability certificate.
+#[test]
+fn restarted_validator_lacks_a_block_that_only_an_unreachable_peer_knows_to_be_durable() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(3500);
+    cluster.set_filter(|_, to, message| {
+        let subject = match message {
+            Message::Vote(vote) => vote.subject,
+            Message::Certificate(certificate) => certificate.subject,
+            _ => return true,
+        };
+        to == 2 || !matches!(subject, Subject::Stored { .. })
+    });
+    let height = cluster.get_status(2).durable_height.plus(1);
+    cluster.run_until(|cluster| cluster.get_status(2).durable_height == height);
+    cluster.set_filter(|from, _, message| {
+        let is_stored_vote =
+            matches!(message, Message::Vote(vote) if matches!(vote.subject, Subject::Stored { .. }));
+        from != 2 && !is_stored_vote
+    });
+    for index in [1, 3] {
+        cluster.cut_power(index);
+        cluster.start(index);
+    }
+    for _ in 0..500 {
+        cluster.run_for(1);
+        assert_not_current(&cluster.get_status(3));
+    }
+    assert!(cluster.get_status(3).is_network_height_known);
+    assert!(!has_every_block(&cluster, 3, height));
+    cluster.heal();
+    cluster.run_until(|cluster| cluster.get_status(3).missing_block_count == 0);
+    assert!(has_every_block(&cluster, 3, height));
+}
