@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::{CertificateVerifier, Digest};
+use morrow_crypto::Digest;
 use morrow_types::{
-    Change, Configuration, EpochMember, Genesis, Handover, MIN_VALIDATORS, MemberId,
+    Change, Configuration, EpochMember, Genesis, Handover, LogVerifier, MIN_VALIDATORS, MemberId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,9 +85,10 @@ impl ProposedChange {
         let members = (self.change.members.iter())
             .filter(|it| absent.contains(it) || used_cards.contains(it));
         let ids = Vec::from_iter(members.map(|member| member.id));
-        match ids.is_empty() || self.change.members.len() == MIN_VALIDATORS {
-            true => Ok(()),
-            false => Err(ResharingError::AbsentMembers(ids)),
+        if ids.is_empty() || self.change.members.len() == MIN_VALIDATORS {
+            Ok(())
+        } else {
+            Err(ResharingError::AbsentMembers(ids))
         }
     }
 
@@ -102,7 +103,7 @@ impl ChangeFile {
     pub fn verify(
         self,
         genesis: &Genesis,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<ProposedChange, ResharingError> {
         let Self {
             change,
@@ -117,7 +118,7 @@ impl ChangeFile {
             None => Arc::new(Configuration::from_genesis(genesis)),
         };
         current.validate_change(&change)?;
-        let resharing = (change.reshares || !cards.is_empty())
+        let resharing = (change.replaces_shares || !cards.is_empty())
             .then(|| Resharing::new(current.clone(), change.clone(), &cards))
             .transpose()?;
         Ok(ProposedChange {

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use morrow_crypto::{
-    Bls, Curve, Dealing, Forger, KeySet, Model, ShareSigner, Signature, SignedMessage, SigningKey,
-    Verifier, deal_keys,
+    Bls, Curve, Dealing, Forger, GroupVerifier, KeySet, Model, ShareSigner, Signature,
+    SignedMessage, SigningKey, Verifier, deal_keys,
 };
-use morrow_types::{Change, Configuration, Genesis, Network, TransferRef, get_quorum};
+use morrow_types::{
+    Change, Configuration, Genesis, KeyLoader, LogVerifier, Network, TransferRef, TrustTable,
+    get_quorum,
+};
 
 use crate::random::derive_seed;
-use crate::weak_components::WeakVerifier;
+use crate::weak_components::{WeakVerifier, weaken_key_loader};
 use crate::{Crypto, Scenario, Weakening};
 
 type EpochDealer = dyn Fn(Change, Option<[u8; 32]>) -> EpochSecrets + Send + Sync;
@@ -37,8 +40,12 @@ pub(crate) struct Keys {
     pub signers: Vec<Arc<dyn Forger>>,
     /// What validators verify with. It carries the run's weakening.
     pub verifier: Arc<dyn Verifier>,
-    /// What checkers and clients verify with. It is never weakened.
+    /// What checkers verify with. It is never weakened.
     pub strict_verifier: Arc<dyn Verifier>,
+    /// What clients verify receipts with.
+    pub log_verifier: Arc<LogVerifier>,
+    genesis_table: TrustTable,
+    load_key: KeyLoader,
     /// Holds the group secret, from which the checkers compute each view's only valid seed.
     pub dealing: Dealing,
     pub sign_message: fn(&SigningKey, &[u8]) -> Signature,
@@ -51,6 +58,13 @@ impl Keys {
             Crypto::Model => Self::deal::<Model>(scenario),
             Crypto::Bls => Self::deal::<Bls>(scenario),
         }
+    }
+
+    /// Returns the verifier of a starting validator, which knows only the key of genesis.
+    pub fn create_log_verifier(&self, weakening: Option<Weakening>) -> LogVerifier {
+        let load_key = weaken_key_loader(self.load_key.clone(), weakening);
+        LogVerifier::with_key_loader(self.genesis_table.clone(), load_key)
+            .expect("dealt keys are valid")
     }
 
     pub fn get_genesis_secrets(&self) -> EpochSecrets {
@@ -93,7 +107,15 @@ impl Keys {
         for &(index, weight) in &scenario.protocol.lane_weights {
             configuration.change.members[usize::from(index)].lane.weight = weight;
         }
+        let table = genesis
+            .to_trust_table()
+            .expect("a dealt genesis has one row");
+        let load_key: KeyLoader = Arc::new(|key| Ok(Arc::new(GroupVerifier::<C>::for_curve(key)?)));
+        let log_verifier = LogVerifier::with_key_loader(table.clone(), load_key.clone());
         Self {
+            log_verifier: Arc::new(log_verifier.expect("dealt keys are valid")),
+            genesis_table: table,
+            load_key,
             network: genesis.to_network(),
             genesis: Arc::new(configuration),
             deal_epoch: create_epoch_dealer::<C>(dealing.clone(), identities.clone(), weakening),

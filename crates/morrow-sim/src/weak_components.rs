@@ -12,17 +12,17 @@ use morrow_crypto::{
     CertificateVerifier, CombinedSignature, ShareJob, ShareOutcome, SignedMessage, SignedShares,
     Statement, Verifier,
 };
-use morrow_types::{BatchId, DurableBlock, Envelope, Message, Network, Offense};
+use morrow_types::{BatchId, DurableBlock, Envelope, KeyLoader, Message, Network, Offense};
 
 use crate::Weakening;
 
 /// Skips the verification that `weakening` names.
-pub(crate) struct WeakVerifier {
-    pub verifier: Arc<dyn Verifier>,
+pub(crate) struct WeakVerifier<V: ?Sized = dyn Verifier> {
+    pub verifier: Arc<V>,
     pub weakening: Weakening,
 }
 
-impl CertificateVerifier for WeakVerifier {
+impl<V: CertificateVerifier + ?Sized> CertificateVerifier for WeakVerifier<V> {
     fn verify_certificate(&self, statement: &Statement, signature: &CombinedSignature) -> bool {
         self.weakening == Weakening::UnverifiedCertificates
             || self.verifier.verify_certificate(statement, signature)
@@ -45,6 +45,20 @@ impl Verifier for WeakVerifier {
 
     fn verify_identity(&self, signer: u16, statement: &Statement, shares: &SignedShares) -> bool {
         self.verifier.verify_identity(signer, statement, shares)
+    }
+}
+
+/// Returns the loader of one validator's group keys.
+pub(crate) fn weaken_key_loader(load_key: KeyLoader, weakening: Option<Weakening>) -> KeyLoader {
+    match weakening {
+        None => load_key,
+        Some(weakening) => Arc::new(move |key| {
+            let verifier = load_key(key)?;
+            Ok(Arc::new(WeakVerifier {
+                verifier,
+                weakening,
+            }))
+        }),
     }
 }
 
@@ -168,7 +182,7 @@ impl Machine for WeakMachine {
     fn get_status(&self, now: Now) -> Status {
         let mut status = self.machine.get_status(now);
         if self.weakening == Weakening::RunningMeansWhole {
-            (status.is_whole, status.voting) = (true, VotingState::Voting);
+            (status.has_retained_history, status.voting) = (true, VotingState::Voting);
             status.is_recovered = true;
             let indexes = (0..status.members.len() as u16).map(morrow_types::ValidatorIndex);
             let claim = Arc::new(morrow_types::HealthClaim {

@@ -12,7 +12,7 @@ impl Change {
             parent: self.parent,
             activation_ms: self.activation_ms,
             protocol_version: self.protocol_version,
-            reshares: false,
+            replaces_shares: false,
             ..current.clone()
         };
         *self == expected

@@ -4,9 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_crypto::GroupVerifier;
 use morrow_dkg::{ChangeFile, MessageSet, ProposedChange, ResharingError, Roster};
-use morrow_types::{Configuration, Genesis, MAX_TEXT_FILE_BYTES};
+use morrow_types::{Configuration, Genesis, LogVerifier, MAX_TEXT_FILE_BYTES};
 
 use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
@@ -22,7 +21,7 @@ pub const INCOMPLETE_MESSAGE: &str =
 pub fn load_change(
     channel: &Path,
     genesis: &Genesis,
-    verifier: &GroupVerifier,
+    verifier: &LogVerifier,
 ) -> Result<ProposedChange> {
     let (path, max_bytes) = (channel.join(CHANGE_FILE_NAME), MAX_TEXT_FILE_BYTES as usize);
     let bytes = read_untrusted_file(&path, max_bytes + 1)
@@ -117,7 +116,7 @@ pub fn has_activated(
     if latest.change.epoch == epoch + 1 {
         return Ok(latest.change.parent == configuration.compute_digest());
     }
-    if configuration.change.reshares && configuration.threshold == latest.threshold {
+    if configuration.change.replaces_shares && configuration.threshold == latest.threshold {
         return Ok(true);
     }
     let handover = network.fetch_handovers(Some(epoch))?.pop().with_context(|| {

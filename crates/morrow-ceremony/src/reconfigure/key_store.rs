@@ -11,13 +11,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
-use morrow_crypto::{Digest, GroupVerifier};
+use morrow_crypto::Digest;
 use morrow_dkg::ProposedChange;
 use morrow_node::{
     Config, MemberKeys, StoredIdentity, get_key_directory, get_share_label, list_card_files,
 };
 use morrow_storage::{FileDisk, open_reader, read_epochs};
-use morrow_types::{ClockState, Configuration, EpochRecord, Genesis};
+use morrow_types::{ClockState, Configuration, EpochRecord, Genesis, LogVerifier};
 use serde::{Deserialize, Serialize};
 
 use super::change_file::{load_change, read_decided_configuration};
@@ -40,7 +40,7 @@ pub struct KeyStore {
     pub(super) key_error: Option<anyhow::Error>,
     /// The error of the first card secret that did not load.
     pub(super) card_error: OnceLock<anyhow::Error>,
-    verifier: GroupVerifier,
+    verifier: LogVerifier,
 }
 
 /// A change that the member's own files do not show to be superseded.
@@ -117,12 +117,13 @@ impl KeyStore {
         let seal_file = |(label, path): (String, PathBuf)| {
             let name = path.display();
             Ok(
-                match sealing
+                if sealing
                     .seal_file(&path, &label)
                     .with_context(|| format!("cannot seal {name}"))?
                 {
-                    true => format!("Sealed {name} with label {label}"),
-                    false => format!("{name} is already sealed"),
+                    format!("Sealed {name} with label {label}")
+                } else {
+                    format!("{name} is already sealed")
                 },
             )
         };
@@ -235,13 +236,14 @@ impl KeyStore {
 
     pub(super) fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {
         let directory = &self.config.data_directory;
-        let records = match directory.try_exists()? {
-            true => read_epochs(
+        let records = if directory.try_exists()? {
+            read_epochs(
                 FileDisk::open_read_only(directory)?,
                 &self.genesis.to_network(),
             )
-            .with_context(|| format!("cannot read the handovers in {}", directory.display()))?,
-            false => Vec::new(),
+            .with_context(|| format!("cannot read the handovers in {}", directory.display()))?
+        } else {
+            Vec::new()
         };
         let handover = (records.iter().filter_map(EpochRecord::get_handover))
             .max_by_key(|handover| handover.get_epoch());

@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use morrow_dkg::{ChangeFile, ProposedChange, ResharingCard};
-use morrow_node::create_public_file;
+use morrow_keys::create_public_file;
 use morrow_types::{Change, EpochMember, LanePolicy, MemberId};
 
 use super::change_file::CHANGE_FILE_NAME;
@@ -73,7 +73,7 @@ pub fn propose_change(
                 .with_context(|| format!("cannot use {}", path.display()))?;
         }
     }
-    change.reshares = !cards.is_empty();
+    change.replaces_shares = !cards.is_empty();
     request.settings.apply_settings(&mut change)?;
     ensure!(
         change != current.create_change(),

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use morrow_api::proto::{self, membership_client::MembershipClient};
-use morrow_crypto::CertificateVerifier;
 use morrow_types::{
-    BranchPosition, Configuration, Genesis, Handover, MemberId, Network, Package, encode,
+    BranchPosition, Configuration, Genesis, Handover, LogVerifier, MemberId, Network, Package,
+    encode,
 };
 
 use super::{Client, ClientError, Connector, await_response};
@@ -15,9 +15,10 @@ impl Client {
     /// the signed status of a quorum of the current members.
     pub async fn has_epoch_started(&self, epoch: u64) -> Result<bool, ClientError> {
         let result = self.shared.epochs.prove_current_epoch().await;
-        match self.shared.epochs.has_reached(epoch) {
-            true => Ok(true),
-            false => result.map(|()| false),
+        if self.shared.epochs.has_reached(epoch) {
+            Ok(true)
+        } else {
+            result.map(|()| false)
         }
     }
 
@@ -36,7 +37,7 @@ impl Connector {
         &self,
         epoch: u64,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<(Arc<Configuration>, BranchPosition), ClientError> {
         let configuration = if epoch == 0 {
             let response = self.request_handover(Some(epoch)).await?;
@@ -81,7 +82,7 @@ impl Connector {
         &self,
         epoch: Option<u64>,
         network: &Network,
-        verifier: &dyn CertificateVerifier,
+        verifier: &LogVerifier,
     ) -> Result<Option<Arc<Handover>>, ClientError> {
         let decode = |response: proto::GetHandoverResponse| {
             if response.handover.is_empty() {

@@ -108,7 +108,7 @@ impl EpochTracker {
     ) -> BlockStatus {
         let (source, height) = (&self.headers, header.height);
         let mut answers = source.hedge_requests(|connector| {
-            connector.fetch_first_chunk(Some(height), &source.network, &*source.verifier)
+            connector.fetch_first_chunk(Some(height), &source.network, &source.verifier)
         });
         let (mut deadline, mut failure_count) = (Instant::now() + 2 * REQUEST_TIMEOUT, 0);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
@@ -133,9 +133,10 @@ impl EpochTracker {
             }
         }
         // The block is pruned. No recovery of this log has abandoned a height below all of them.
-        match recoveries.iter_heights().all(|it| height <= it) {
-            true => BlockStatus::Current,
-            false => BlockStatus::Unconfirmed,
+        if recoveries.iter_heights().all(|it| height <= it) {
+            BlockStatus::Current
+        } else {
+            BlockStatus::Unconfirmed
         }
     }
 

@@ -7,7 +7,7 @@ use morrow_types::{Change, Handover, PROTOCOL_VERSIONS, WIRE_FORMAT_VERSION};
 use super::epoch::Access;
 use super::manager::EpochManager;
 use crate::io::Sender;
-use crate::policy::delays::FETCH_TIMEOUT;
+use crate::pacemaker::delays::FETCH_TIMEOUT;
 use crate::status::Preparation;
 
 /// The protocol versions that a member can run.

@@ -127,7 +127,7 @@ impl<'a> World<'a, '_> {
             .is_none_or(|table| {
                 let change = &table.configuration.change;
                 change.find_index(peer).is_some()
-                    || table.guests.iter().any(|(id, _)| *id == peer)
+                    || table.non_member_peers.iter().any(|(id, _)| *id == peer)
                     || self
                         .epochs
                         .ceremonies
@@ -314,7 +314,7 @@ impl<'a> World<'a, '_> {
         let (current, identities) = (self.epochs.get_latest(), &self.keys.identities);
         let mut change = current.create_change();
         change.activation_ms = to_unix_ms(scheduled.at_ms * MILLISECOND) + variant;
-        change.reshares = !scheduled.keeps_shares;
+        change.replaces_shares = !scheduled.keeps_shares;
         change
             .members
             .retain(|member| !scheduled.removed.contains(&member.id.0));
@@ -333,18 +333,17 @@ impl<'a> World<'a, '_> {
         for member in &mut change.members {
             member.lane.max_bytes_per_second = scheduled.max_lane_bytes_per_second;
         }
-        let sharing_seed = match change.reshares {
-            true => Some(derive_seed(
+        let sharing_seed = if change.replaces_shares {
+            Some(derive_seed(
                 self.scenario.seed,
                 "sharing",
                 2 * change.epoch + variant,
-            )),
-            false => {
-                self.epochs
-                    .ceremonies
-                    .get_secrets(|other| other == &**current)
-                    .sharing_seed
-            }
+            ))
+        } else {
+            self.epochs
+                .ceremonies
+                .get_secrets(|other| other == &**current)
+                .sharing_seed
         };
         let secrets = (self.keys.deal_epoch)(change, sharing_seed);
         let configuration = secrets.configuration.clone();

@@ -26,6 +26,7 @@ pub fn create_network() -> Network {
     Network {
         origin: None,
         id: Digest([1; 32]),
+        generation: Digest([1; 32]),
         validator_count: 4,
         quorum: 3,
         parameters: Parameters {
@@ -216,6 +217,7 @@ impl Chain {
             certified: block.certified,
             lane_indexes: block.lane_indexes.clone(),
             configuration: Arc::new(configuration),
+            earlier_links: Vec::new(),
         };
         [
             record,
