@@ -146,7 +146,7 @@ impl Weakening {
                 }
             }
             Self::FullSkipList => validator.replace_skip_list(Box::new(FullSkipList)),
-            Self::StaleViewTimeout => rules.reset_timeout = |_| {},
+            Self::StaleViewTimeout => rules.restarts_timeout = false,
             _ => {}
         }
         validator.replace_guard_rules(rules);

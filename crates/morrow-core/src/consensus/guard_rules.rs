@@ -1,7 +1,5 @@
 //! The two decisions of a guarded view that do not follow from a timeout.
 
-use std::time::Duration;
-
 use morrow_crypto::Digest;
 
 /// The certificates that a validator holds for one rank. On an unstable network it can hold both.
@@ -30,8 +28,8 @@ pub enum Justification {
 pub struct GuardRules {
     /// Takes the outcomes of all earlier ranks, and the digest of a proposed block.
     pub find_justification: fn(&[RankOutcome], &Digest) -> Option<Justification>,
-    /// Takes the start of the view timeout when a finalization has ended the guard.
-    pub reset_timeout: fn(&mut Option<Duration>),
+    /// Whether the view timeout starts anew when a finalization has ended the guard.
+    pub restarts_timeout: bool,
 }
 
 impl Default for GuardRules {
@@ -39,7 +37,7 @@ impl Default for GuardRules {
         Self {
             find_justification,
             // Validators did not vote for the leader's block while the view was guarded.
-            reset_timeout: |started_at| *started_at = None,
+            restarts_timeout: true,
         }
     }
 }

@@ -10,8 +10,8 @@ use morrow_types::{
 use super::ancestors::collect_chain;
 use super::state::Consensus;
 use crate::io::Context;
-use crate::pacemaker::Policy;
-use crate::pacemaker::delays::{FETCH_DELAY, RESEND_PERIOD};
+use crate::pacemaker::Pacemaker;
+use crate::pacemaker::delays::FETCH_DELAY;
 
 /// The most views that one `GetCertificates` covers.
 const MAX_REQUESTED_VIEWS: u64 = 32;
@@ -26,16 +26,10 @@ pub(crate) struct FinalizedBlock {
 
 impl Consensus {
     /// Repeats what peers need in order to end a view that is overdue. Returns whether it is.
-    pub fn resend_if_stalled(&mut self, io: &mut Context, policy: &Policy) -> bool {
+    pub fn resend_if_stalled(&mut self, io: &mut Context, pacemaker: &Pacemaker) -> bool {
         let view = self.current.view;
         let has_voted = self.voter.iter_votes(view).next().is_some();
-        let since = self
-            .current
-            .opened_at
-            .or(has_voted.then_some(self.current.entered_at));
-        if since.is_none_or(|since| {
-            io.now < since + io.get_delay(RESEND_PERIOD) + policy.get_backoff(io)
-        }) {
+        if !pacemaker.is_view_overdue(io, has_voted) {
             return false;
         }
         if let Some(certificate) = self.store.get_entry_certificate() {
@@ -45,7 +39,7 @@ impl Consensus {
             self.voter.resend(io, view.minus(1));
         }
         self.voter.resend(io, view);
-        self.readiness.resend(io);
+        pacemaker.resend_ready(io);
         true
     }
 

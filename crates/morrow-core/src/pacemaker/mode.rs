@@ -34,8 +34,8 @@ pub enum Mode {
     Overloaded,
 }
 
-pub(crate) struct Policy {
-    pub timing: Timing,
+pub(super) struct ModeSelector {
+    timing: Timing,
     ticks: Ticks,
     short_interval_until: Duration,
     /// A moving average of the time from starting a round's share job to its result.
@@ -49,7 +49,7 @@ pub(crate) struct Policy {
     combining_since: Option<Duration>,
 }
 
-impl Policy {
+impl ModeSelector {
     pub fn new(io: &Context, timing: Timing) -> Self {
         Self {
             timing,

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use morrow_types::View;
 
+use super::delays::TICK_TOLERANCE;
+use super::ticks::Ticks;
 use crate::io::{Context, Timer};
-use crate::pacemaker::Ticks;
-use crate::pacemaker::delays::TICK_TOLERANCE;
 
 /// During a long stall, only the first due tick and the latest ones matter.
 const MAX_DUE_TICKS: usize = 16;

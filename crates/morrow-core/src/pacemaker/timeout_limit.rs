@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use morrow_types::ValidatorIndex;
 
+use super::delays::RESEND_PERIOD;
 use crate::io::{Context, DeltaPercent, TokenBucket};
-use crate::pacemaker::delays::RESEND_PERIOD;
 
 /// After a reset, the limit grows by one unscaled timeout in this time, which is that of three ranks.
 const GROWTH_PERIOD: DeltaPercent = DeltaPercent(1500);
@@ -18,7 +18,7 @@ const RESET_INTERVAL: DeltaPercent = DeltaPercent(3_600_000);
 /// Real delays do not shrink with Δ.
 const MIN_RESET_INTERVAL: Duration = Duration::from_secs(3600);
 
-pub(crate) struct TimeoutLimit {
+pub(super) struct TimeoutLimit {
     reset_at: Duration,
     budgets: Vec<TokenBucket>,
 }

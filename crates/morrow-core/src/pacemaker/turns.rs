@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use morrow_types::{Accusation, ValidatorIndex, View};
 
+use super::mode::ModeSelector;
+use super::timing::GUARD_AGE;
 use crate::io::{Context, Timer};
-use crate::pacemaker::{GUARD_AGE, Policy};
 
 /// Names a turn by its view and, in a guarded view, its rank.
-pub(super) type TurnId = (View, Option<u8>);
+pub(crate) type TurnId = (View, Option<u8>);
 
 struct Turn {
     proposer: ValidatorIndex,
@@ -56,7 +57,7 @@ impl PendingTurns {
     pub fn take_failed(
         &mut self,
         io: &mut Context,
-        policy: &Policy,
+        mode: &ModeSelector,
         finalized_view: View,
     ) -> Vec<Accusation> {
         let mut failed = Vec::new();
@@ -67,7 +68,7 @@ impl PendingTurns {
                 return false;
             }
             let has_failed =
-                turn.has_failed || policy.poll_deadline(io, Timer::ProposerDeadline, turn.deadline);
+                turn.has_failed || mode.poll_deadline(io, Timer::ProposerDeadline, turn.deadline);
             let proposer = turn.proposer;
             failed.extend(has_failed.then_some(Accusation { view, proposer }));
             !has_failed

@@ -24,9 +24,9 @@ use std::time::Duration;
 use morrow_types::{Accusation, Network, ValidatorIndex, View};
 
 use super::accusations::{AccusationTable, EffectiveAccusations, NO_VIEW, iter_accusations};
+use super::delays::{ACCUSATION_GAP, ACCUSATION_RESEND_PERIOD, ACCUSATION_SPREAD};
 use super::skip_list::{SkipOutput, SkipPolicy};
 use crate::io::DeltaPercent;
-use crate::pacemaker::delays::{ACCUSATION_GAP, ACCUSATION_RESEND_PERIOD, ACCUSATION_SPREAD};
 
 /// A turn is judged within this many views, at this validator and at its peers.
 const MAX_TURN_AGE_VIEWS: u64 = 32;

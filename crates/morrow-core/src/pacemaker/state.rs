@@ -1,0 +1,480 @@
+//! The pacemaker's state, the events that it takes, and the timeouts that it reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use morrow_types::{Accusation, Message, Offense, ValidatorIndex, View};
+
+use super::agreed_list::AgreedList;
+use super::delays::{RESEND_PERIOD, ROUND_TRIP, get_inactivity_timeout};
+use super::mode::{Mode, ModeSelector};
+use super::ready::Readiness;
+use super::schedule::ProposalSchedule;
+use super::skip_list::{SkipOutput, SkipPolicy};
+use super::ticks::Ticks;
+use super::timeout_limit::TimeoutLimit;
+use super::timing::{GUARD_AGE, Timing, get_rank_count, scale_timeout};
+use super::turns::{PendingTurns, TurnId};
+use crate::io::{Context, DeltaPercent, Event, Timer, ViewStage};
+
+/// The times from which the current view's timeouts run.
+#[derive(Default)]
+struct ViewTimes {
+    entered_at: Duration,
+    /// When this validator was first ready for a proposal, or had one.
+    opened_at: Option<Duration>,
+    /// When this validator confirmed the oldest batch that the latest checked proposal omits.
+    omitted_since: Option<Duration>,
+    /// When a quorum was ready. The view timeout runs from here.
+    started_at: Option<Duration>,
+    /// When this validator entered the current rank of a guarded view.
+    rank_entered_at: Duration,
+    /// When a quorum had voted notarize or nullify in a guarded view, for any blocks.
+    quorum_voted_at: Option<Duration>,
+}
+
+pub(crate) struct Pacemaker {
+    timing: Timing,
+    view: View,
+    finalized_view: View,
+    times: ViewTimes,
+    mode: ModeSelector,
+    schedule: ProposalSchedule,
+    readiness: Readiness,
+    turns: PendingTurns,
+    skip_list: Box<dyn SkipPolicy>,
+    timeout_limit: TimeoutLimit,
+}
+
+/// Views, and when their blocks are due.
+impl Pacemaker {
+    pub fn new(io: &Context, timing: Timing) -> Self {
+        Self {
+            timing,
+            view: View(0),
+            finalized_view: View(0),
+            times: ViewTimes::default(),
+            mode: ModeSelector::new(io, timing),
+            schedule: ProposalSchedule::new(io.now),
+            readiness: Readiness::new(io.network.validator_count),
+            turns: PendingTurns::default(),
+            skip_list: Box::new(AgreedList::new(io.network, io.index, timing.skip_views)),
+            timeout_limit: TimeoutLimit::new(io),
+        }
+    }
+
+    pub fn get_timing(&self) -> &Timing {
+        &self.timing
+    }
+
+    pub fn enter_view(&mut self, io: &Context, view: View) {
+        self.view = view;
+        self.times = ViewTimes {
+            entered_at: io.now,
+            ..ViewTimes::default()
+        };
+        self.readiness.enter_view(view);
+        self.skip_list.enter_view(io.now, view);
+    }
+
+    pub fn get_entered_at(&self) -> Duration {
+        self.times.entered_at
+    }
+
+    pub fn set_finalized_view(&mut self, finalized_view: View) {
+        self.finalized_view = finalized_view;
+    }
+
+    fn get_age(&self) -> u64 {
+        self.view.0 - self.finalized_view.0
+    }
+
+    /// Starts the wait for the finalization of `view`. Call before entering the next view.
+    pub fn record_notarization(&mut self, io: &Context, view: View) {
+        let times = (self.times.opened_at.into_iter()).chain(self.times.omitted_since);
+        let cutoff = (times.min().filter(|_| view == self.view)).unwrap_or(io.now);
+        // Every validator has the notarization within Δ, and the finalize votes take another Δ.
+        let deadline = io.now + self.get_delay(io, ROUND_TRIP);
+        self.schedule.serve_ticks(io, view, cutoff, deadline);
+        // A notarization can arrive before the timeout has started.
+        let turn_deadline = io.now + io.get_delay(self.timing.get_turn_timeout());
+        self.turns.limit_deadline((view, None), turn_deadline);
+    }
+
+    /// A block is due at every tick of the current mode. It is also due at the next short tick if the
+    /// latest block left out a batch that belonged in it, so a censor gains no whole interval.
+    /// `find_expectation` returns the earliest time from which an unordered batch was expected.
+    pub fn update_schedule(
+        &mut self,
+        io: &mut Context,
+        find_expectation: impl FnOnce(&Context) -> Option<Duration>,
+    ) {
+        self.schedule.check_finalization(io, self.finalized_view);
+        let short_ticks = self.get_ticks(io, Mode::ShortInterval);
+        let Some(tick) = self.schedule.poll_tick(io, &short_ticks) else {
+            return;
+        };
+        let ticks = self.get_ticks(io, self.get_mode(io));
+        // The phase may have changed a little since `tick` was computed.
+        let tolerance = short_ticks.get_period() / 2;
+        let is_overdue = |expected_at| ticks.get_next_tick(expected_at) < tick;
+        if ticks.get_next_tick(tick.saturating_sub(tolerance)) <= io.now.max(tick + tolerance)
+            || (self.get_due_tick().is_none() && find_expectation(io).is_some_and(is_overdue))
+        {
+            self.schedule.add_due_tick(tick);
+        }
+    }
+
+    /// Returns the first tick that no block has served.
+    pub fn get_due_tick(&self) -> Option<Duration> {
+        self.schedule.get_due_tick()
+    }
+
+    /// Announces `Ready` once it is due, and starts the view timeout on a quorum.
+    pub fn update_readiness(&mut self, io: &mut Context) {
+        let view = self.view;
+        // A punctual proposal arrives first, and the vote for it saves n^2 messages.
+        let wait = self.mode.get_batch_wait(io) + self.mode.get_backoff(io);
+        let is_due =
+            (self.get_due_tick()).is_some_and(|tick| io.poll_timer(Timer::Ready, tick + wait));
+        // The echo makes a quorum of `Ready` at one honest validator reach all of them.
+        if (is_due || self.readiness.get_count() >= io.network.get_honest_threshold())
+            && self.readiness.announce(io, view)
+        {
+            let stage = ViewStage::Ready;
+            io.emit(Event::View { view, stage });
+        }
+        if self.times.started_at.is_none() && self.readiness.get_count() >= io.network.quorum {
+            self.times.started_at = Some(io.now);
+            let stage = ViewStage::TimeoutStarted;
+            io.emit(Event::View { view, stage });
+        }
+        if self.is_ready() {
+            self.open_view(io);
+        }
+    }
+
+    /// Returns whether the count of ready validators has reached a threshold.
+    pub fn receive_ready(&mut self, io: &Context, from: ValidatorIndex, view: View) -> bool {
+        self.readiness.record_ready(from, view)
+            && [io.network.get_honest_threshold(), io.network.quorum]
+                .contains(&self.readiness.get_count())
+    }
+
+    /// Returns whether this validator has announced `Ready` for the current view.
+    pub fn is_ready(&self) -> bool {
+        self.readiness.has_sent(self.view)
+    }
+
+    pub fn resend_ready(&self, io: &mut Context) {
+        self.readiness.resend(io);
+    }
+
+    /// Call when the current view has its leader's proposal, or is guarded.
+    pub fn open_view(&mut self, io: &Context) {
+        self.times.opened_at.get_or_insert(io.now);
+    }
+
+    /// Call after the own notarize vote, which announces `Ready`.
+    pub fn record_notarize_vote(&mut self, io: &Context) {
+        self.readiness.record_own(io.index, self.view);
+    }
+
+    /// Call after the own nullify vote. Announcing the next view now saves it one message delay.
+    pub fn record_nullify_vote(&mut self, io: &mut Context) {
+        if self.is_ready() && self.get_due_tick().is_some() {
+            self.readiness.announce(io, self.view.plus(1));
+        }
+    }
+
+    /// Takes the time at which the oldest batch that a proposal omits was confirmed. Returns whether
+    /// that proposal breaks the inclusion rule.
+    pub fn record_omission(&mut self, io: &Context, confirmed_at: Option<Duration>) -> bool {
+        self.times.omitted_since = confirmed_at;
+        confirmed_at
+            .is_some_and(|time| io.now >= time + self.get_delay(io, self.timing.inclusion_age))
+    }
+}
+
+/// Timeouts. Each `poll_` method returns whether its timeout has ended, and otherwise sets a timer.
+impl Pacemaker {
+    /// Returns `delay` with the backoff.
+    pub fn get_delay(&self, io: &Context, delay: DeltaPercent) -> Duration {
+        io.get_delay(delay) + self.get_backoff(io)
+    }
+
+    pub fn get_backoff(&self, io: &Context) -> Duration {
+        self.mode.get_backoff(io)
+    }
+
+    pub fn set_combining_start(&mut self, started_at: Option<Duration>) {
+        self.mode.set_combining_start(started_at);
+    }
+
+    /// Call on the first message of `peer`, and on the first after it was inactive.
+    pub fn record_return(&mut self, io: &Context, peer: ValidatorIndex) {
+        self.timeout_limit.record_return(io, peer);
+    }
+
+    /// Returns whether the current view has been open for so long that messages may have been lost.
+    pub fn is_view_overdue(&self, io: &Context, has_voted: bool) -> bool {
+        (self
+            .times
+            .opened_at
+            .or(has_voted.then_some(self.times.entered_at)))
+        .is_some_and(|since| io.now >= since + self.get_delay(io, RESEND_PERIOD))
+    }
+
+    /// Polls the timeout of an ordinary view.
+    pub fn poll_view_timeout(&mut self, io: &mut Context) -> bool {
+        let Some(started_at) = self.times.started_at else {
+            return false;
+        };
+        let deadline = started_at + io.get_delay(self.timing.get_turn_timeout());
+        self.turns.limit_deadline((self.view, None), deadline);
+        let timeout_at = started_at + self.scale_delay(io, self.timing.view_timeout, 0);
+        self.mode.poll_deadline(io, Timer::ViewTimeout, timeout_at)
+    }
+
+    /// Call when the current view is guarded. It then starts without the exchange of `Ready`.
+    pub fn start_guard(&mut self, io: &Context) {
+        self.times.started_at.get_or_insert(io.now);
+    }
+
+    /// Makes the view timeout wait for a quorum of `Ready` again.
+    pub fn restart_view_timeout(&mut self) {
+        self.times.started_at = None;
+    }
+
+    /// Polls the wait before rank 0.
+    pub fn poll_guard_start(&self, io: &mut Context) -> bool {
+        let start_at = self.times.entered_at + io.get_delay(self.timing.guard_start_delay);
+        self.get_age() <= GUARD_AGE || io.poll_timer(Timer::RankTimeout, start_at)
+    }
+
+    pub fn enter_rank(&mut self, io: &Context) {
+        self.times.rank_entered_at = io.now;
+    }
+
+    pub fn is_in_vote_window(&self, io: &Context) -> bool {
+        io.now <= self.times.rank_entered_at + io.get_delay(self.timing.guard_vote_window)
+    }
+
+    pub fn is_rank_scaled(&self, io: &Context, rank: u8) -> bool {
+        let window = self.timing.guard_vote_window;
+        self.scale_delay(io, window, rank) > io.get_delay(window)
+    }
+
+    pub fn poll_rank_timeout(&self, io: &mut Context, rank: u8, has_endorsed: bool) -> bool {
+        let timeout = if has_endorsed {
+            self.timing.guard_close_timeout
+        } else {
+            self.timing.guard_vote_window
+        };
+        let close_at = self.get_deadline(io, self.times.rank_entered_at, timeout, rank);
+        io.poll_timer(Timer::RankTimeout, close_at)
+    }
+
+    /// Polls the timeout of a guarded view whose current rank is `rank`.
+    pub fn poll_guard_timeout(&self, io: &mut Context, rank: u8) -> bool {
+        let (timing, rank_count) = (&self.timing, get_rank_count(&io.network));
+        let (final_timeout, last_rank) = (timing.guard_final_timeout, rank_count - 1);
+        let nullify_at = if rank < rank_count {
+            // Bounds the view even if lost messages keep a rank from ending. Beyond its close
+            // timeout, a rank can take the entry skew and one delay. Peers may not have reset
+            // their timeouts, so the local limit does not apply.
+            let rank_timeout = DeltaPercent(timing.guard_close_timeout.0 + ROUND_TRIP.0);
+            let total: Duration = (0..rank_count)
+                .map(|rank| self.scale_delay(io, rank_timeout, rank))
+                .sum();
+            let latest_start = self.times.entered_at + io.get_delay(timing.guard_start_delay);
+            latest_start + total + self.scale_delay(io, final_timeout, last_rank)
+        } else {
+            self.get_deadline(io, self.times.rank_entered_at, final_timeout, last_rank)
+        };
+        io.poll_timer(Timer::ViewTimeout, nullify_at)
+    }
+
+    /// Call once a quorum has voted in a guarded view.
+    pub fn poll_split_timeout(&mut self, io: &mut Context) -> bool {
+        let voted_at = *self.times.quorum_voted_at.get_or_insert(io.now);
+        let deadline = self.get_deadline(io, voted_at, self.timing.view_timeout, 0);
+        self.mode.poll_deadline(io, Timer::ViewTimeout, deadline)
+    }
+
+    fn scale_delay(&self, io: &Context, timeout: DeltaPercent, rank: u8) -> Duration {
+        io.get_delay(scale_timeout(&io.network, timeout, self.get_age(), rank))
+    }
+
+    /// Returns when the scaled and limited `timeout` of `rank` ends, if it runs from `started_at`.
+    fn get_deadline(
+        &self,
+        io: &Context,
+        started_at: Duration,
+        timeout: DeltaPercent,
+        rank: u8,
+    ) -> Duration {
+        let limit = self.timeout_limit.get_limit(io, timeout, started_at);
+        started_at + self.scale_delay(io, timeout, rank).min(limit)
+    }
+}
+
+/// Turns and the skip list.
+impl Pacemaker {
+    /// Starts to judge the turn of `proposer` in the current view, unless a failure would say
+    /// nothing about the proposer.
+    pub fn open_turn(&mut self, io: &Context, rank: Option<u8>, proposer: ValidatorIndex) {
+        let id = (self.view, rank);
+        // An honest member's candidate comes within the vote window, and two rounds of votes follow.
+        let deadline = rank.map_or(Duration::MAX, |rank| {
+            let vote_window = self.scale_delay(io, self.timing.guard_vote_window, rank);
+            self.times.rank_entered_at + vote_window + io.get_delay(ROUND_TRIP)
+        });
+        // A stable network finalizes a block before a view reaches a higher age.
+        let is_stable = self.get_age() <= GUARD_AGE;
+        if is_stable
+            && io.now < deadline
+            && !self.turns.contains_turn(id)
+            && !is_connecting(io, proposer)
+        {
+            self.turns.open_turn(id, proposer);
+            self.turns.limit_deadline(id, deadline);
+        }
+    }
+
+    /// Fails the turn, if it is pending. No later finalization saves it.
+    pub fn fail_turn(&mut self, id: TurnId) {
+        self.turns.fail_turn(id);
+    }
+
+    pub fn replace_skip_list(&mut self, io: &Context, skip_list: Box<dyn SkipPolicy>) {
+        self.skip_list = skip_list;
+        self.skip_list.enter_view(io.now, self.view);
+    }
+
+    pub fn is_listed(&self, proposer: ValidatorIndex) -> bool {
+        self.skip_list.is_listed(proposer)
+    }
+
+    /// Returns whether the listing of `proposer` applies to the current view.
+    pub fn is_skipped(&self, proposer: ValidatorIndex) -> bool {
+        self.skip_list.is_skipped(proposer)
+    }
+
+    /// Passes failed turns to the skip list, and carries out what it asks for.
+    pub fn update_skip_list(&mut self, io: &mut Context) {
+        for turn in self.turns.take_failed(io, &self.mode, self.finalized_view) {
+            self.skip_list.record_failure(io.now, turn);
+        }
+        while let Some(output) = self.skip_list.poll_output(io.now) {
+            match output {
+                SkipOutput::Accused(Accusation { view, proposer }) => {
+                    io.emit(Event::ProposerAccused { proposer, view })
+                }
+                SkipOutput::Listed(Accusation { view, proposer }, end) => {
+                    io.emit(Event::ProposerListed {
+                        proposer,
+                        view,
+                        end,
+                    })
+                }
+                SkipOutput::Broadcast(accusations) => {
+                    io.broadcast(Message::Accusations(Arc::new(accusations)))
+                }
+            }
+        }
+        io.set_timer(Timer::Accusation, self.skip_list.get_deadline());
+    }
+
+    /// Returns whether the skip list may have changed.
+    pub fn receive_accusations(
+        &mut self,
+        io: &mut Context,
+        from: ValidatorIndex,
+        accusations: &[Accusation],
+    ) -> bool {
+        let is_well_formed = accusations.is_sorted_by(|left, right| left.proposer < right.proposer)
+            && (accusations.last()).is_none_or(|last| io.network.contains(last.proposer));
+        if !is_well_formed {
+            io.blame(from, Offense::MalformedMessage);
+        }
+        is_well_formed
+            && self
+                .skip_list
+                .receive_accusations(io.now, from, accusations)
+    }
+
+    /// Call before answering the restart query of `peer`, so that it has the list when it votes again.
+    pub fn send_accusations(&self, io: &mut Context, peer: ValidatorIndex) {
+        let accusations = self.skip_list.list_sent_accusations();
+        if !accusations.is_empty() {
+            io.send(peer, Message::Accusations(Arc::new(accusations)));
+        }
+    }
+}
+
+/// The mode, and the measurements that select it. [`ModeSelector`] documents each method.
+impl Pacemaker {
+    pub fn get_mode(&self, io: &Context) -> Mode {
+        self.mode.get_mode(io)
+    }
+
+    pub fn get_ticks(&self, io: &Context, mode: Mode) -> Ticks {
+        self.mode.get_ticks(io, mode)
+    }
+
+    pub fn get_block_period(&self, io: &Context) -> Duration {
+        self.mode.get_block_period(io)
+    }
+
+    pub fn get_combining_delay(&self, io: &Context) -> Duration {
+        self.mode.get_combining_delay(io)
+    }
+
+    pub fn is_too_slow(&self, io: &Context) -> bool {
+        self.mode.is_too_slow(io)
+    }
+
+    pub fn update_phase(&mut self, io: &Context) {
+        self.mode.update_phase(io);
+    }
+
+    pub fn record_load(&mut self, io: &Context, bytes_per_second: usize) {
+        self.mode.record_load(io, bytes_per_second);
+    }
+
+    pub fn record_handover(&mut self, io: &Context) {
+        self.mode.record_handover(io);
+    }
+
+    pub fn record_block(&mut self, io: &Context, expected_at: Duration) {
+        self.mode.record_block(io, expected_at);
+    }
+
+    pub fn record_storage_delay(&mut self, io: &Context, delay: Duration) {
+        self.mode.record_storage_delay(io, delay);
+    }
+
+    pub fn record_share_job(&mut self, io: &Context, duration: Duration) {
+        self.mode.record_share_job(io, duration);
+    }
+
+    pub fn record_combining_timeout(&mut self, io: &Context) {
+        self.mode.record_combining_timeout(io);
+    }
+}
+
+/// Returns whether `proposer`, or the quorum that it needs, may still be opening connections. A
+/// validator that has just started loses what it sends to the peers that it has not reached yet.
+fn is_connecting(io: &Context, proposer: ValidatorIndex) -> bool {
+    let connect_timeout = get_inactivity_timeout(&io.network);
+    let is_connected = |peer: &ValidatorIndex| {
+        *peer == io.index
+            || (io.peers.get_first_receive_time(*peer))
+                .is_some_and(|time| io.now >= time + connect_timeout)
+    };
+    // A proposer must not escape judgement by never contacting this validator.
+    let is_absent = io.peers.get_first_receive_time(proposer).is_none();
+    !(is_absent || is_connected(&proposer))
+        || io.network.iter_validators().filter(is_connected).count() < io.network.quorum
+}
