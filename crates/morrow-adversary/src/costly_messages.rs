@@ -103,7 +103,6 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         nonce: factory.draw_id(),
         witnessed_ms: u64::MAX,
     },
-    |factory| Message::DurableHeader(factory.forge_recovered_header()),
     |factory| Message::CandidateHeld {
         view: factory.draw_view(),
         rank: factory.draw_rank(),
@@ -310,16 +309,8 @@ impl MessageFactory<'_> {
         })
     }
 
-    /// Returns a header that would prove the recipient's latest blocks to be abandoned.
-    fn forge_recovered_header(&self) -> Arc<Checkpoint> {
-        let mut block = self.header.clone();
-        block.certified.header.timestamp_ms = u64::MAX;
-        Arc::new(block)
-    }
-
     fn forge_restart_answer(&mut self) -> Arc<RestartAnswer> {
         Arc::new(RestartAnswer {
-            has_copied_log: false,
             nonce: self.samples.nonce,
             is_recovering: false,
             certificate: Some(self.forge_certificate()),

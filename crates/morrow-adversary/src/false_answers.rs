@@ -103,7 +103,6 @@ impl FalseAnswers {
     /// Hides recent views and the peer's votes, or invents them.
     fn forge_restart_answer(&self, member: &mut Member, nonce: [u8; 16]) -> Message {
         let mut answer = RestartAnswer {
-            has_copied_log: false,
             nonce,
             is_recovering: false,
             certificate: self.certificate.clone(),

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use morrow_types::read_text_file;
+use morrow_types::{Genesis, read_text_file};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use serde::Serialize;
@@ -78,4 +78,17 @@ pub fn replace_file(directory: &Path, name: &str, bytes: &[u8]) -> Result<()> {
         anyhow::Ok(File::open(directory)?.sync_all()?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Atomically replaces the genesis file at `path`, or the file that it links to.
+pub fn replace_genesis_file(path: &Path, genesis: &Genesis) -> Result<()> {
+    let path =
+        fs::canonicalize(path).with_context(|| format!("cannot resolve {}", path.display()))?;
+    let name = (path.file_name().and_then(|name| name.to_str()))
+        .with_context(|| format!("{} has no UTF-8 file name", path.display()))?;
+    replace_file(
+        &path.with_file_name(""),
+        name,
+        format_json(genesis)?.as_bytes(),
+    )
 }

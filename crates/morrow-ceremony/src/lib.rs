@@ -11,10 +11,11 @@ pub mod genesis;
 mod member_config;
 mod member_directory;
 pub mod reconfigure;
+pub mod recover;
 mod report;
 mod step;
 
-pub use files::{format_json, replace_file};
+pub use files::{format_json, replace_file, replace_genesis_file};
 pub use member_directory::CARD_FILE_NAME;
 pub use report::Report;
 

@@ -79,6 +79,8 @@ pub enum Participation {
     UnsupportedProtocol,
     /// Its operator has said that the epoch is over.
     BelowMinEpoch,
+    /// No quorum is known to have voted for the first block of the installed generation.
+    AwaitingGeneration,
 }
 
 /// Whether a validator could vote in the next epoch at once, and serve every retained block.
@@ -174,8 +176,9 @@ pub struct Status {
     pub finalized_view: View,
     /// The lowest view with a finalization whose blocks no peer has supplied, while the log stalls.
     pub missing_finalized_view: Option<View>,
-    /// The number of recoveries that the epoch has room for, if that limit prevents the next one.
-    pub remaining_recovery_count: Option<usize>,
+    /// Whether this member has ended the generation, or the log is stalled because more than f members
+    /// say that they cannot vote. Unless their vote logs return, only a new generation resumes it.
+    pub needs_generation: bool,
     /// The highest sequenced block.
     pub finalized_height: Height,
     /// The highest durable block.

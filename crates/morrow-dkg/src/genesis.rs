@@ -52,6 +52,7 @@ impl MessageSet {
             initial_seed: collector.complete(outcome).combined?.vote,
             lanes: None,
             trust: Vec::new(),
+            generations: Vec::new(),
         };
         Some(genesis.with_lanes(roster.lanes.clone()))
     }

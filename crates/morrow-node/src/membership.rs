@@ -13,11 +13,13 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub fn restore(genesis: &Arc<Configuration>, records: &[EpochRecord]) -> Self {
+    /// `first` is the first configuration of the current generation.
+    pub fn restore(first: &Arc<Configuration>, records: &[EpochRecord]) -> Self {
         let handovers = EpochRecord::list_handovers(records);
         let configuration = handovers
             .last()
-            .map_or(genesis, |handover| &handover.configuration)
+            .filter(|handover| handover.get_epoch() > first.change.epoch)
+            .map_or(first, |handover| &handover.configuration)
             .clone();
         Self {
             configuration,

@@ -154,7 +154,8 @@ impl Starter<'_> {
         let (setup, supervisor, metrics) = (self.setup, &self.supervisor, &self.metrics);
         let clock = Clock::start();
         let membership = Arc::new(Membership::restore(
-            setup.keyring.get_genesis(),
+            (setup.genesis.get_latest_generation())
+                .map_or(setup.keyring.get_genesis(), |it| &it.configuration),
             &opened.restored.epochs,
         ));
         let now = clock.get_now();
@@ -174,7 +175,7 @@ impl Starter<'_> {
         let registry = Arc::new(Registry::new(MAX_MEMBER_IDS));
         let snapshot = SnapshotCell::new(status, membership.clone(), registry.clone());
         let (inputs, local_inputs) = InputSender::new(wakeup.clone());
-        let handshaker = Handshaker::new(setup.network.id, setup.keyring.roster.clone())
+        let handshaker = Handshaker::new(setup.network.generation, setup.keyring.roster.clone())
             .with_departure_notices(setup.clone(), snapshot.clone(), inputs.clone());
         let peer_addresses =
             self.spawn_connector(listeners.peer, meshes.clone(), registry.clone(), handshaker);

@@ -60,6 +60,7 @@ impl Setup {
             genesis: self.keyring.get_genesis().clone(),
             member: self.index,
             seed: rand::random(),
+            generation: self.genesis.get_latest_generation().cloned(),
             recover: false,
             min_epoch: 0,
             retention_ms: self.config.get_retention_ms(),

@@ -21,6 +21,7 @@ const LATE_VOTES: &str = "this validator has not voted in time for most recent p
 const MISSING_INDEX: &str = "this validator is still fetching the sender index of pruned blocks";
 const MISSING_HANDOVER: &str = "this validator is still fetching the handover of an earlier epoch";
 const LOST_REPORTS: &str = "no block is missing, but this validator may have lost batches, and waits until their leases have ended";
+const GENERATION_ENDED: &str = "voting has ended until `morrow recover` installs a new generation, because this validator is prepared for one or its log lists a recovery of an earlier release";
 const THREAD_STALL: &str = "the consensus thread is unresponsive";
 
 /// Returns the first reason whose condition holds.
@@ -47,6 +48,10 @@ fn describe_participation(status: &Status) -> String {
         Participation::MissingShare => format!("no key file holds the share of epoch {epoch}"),
         Participation::UnsupportedProtocol => {
             format!("epoch {epoch} uses a protocol version that this build lacks")
+        }
+        Participation::AwaitingGeneration => {
+            "no quorum has installed the new generation with `morrow recover install` and started"
+                .to_owned()
         }
         Participation::BelowMinEpoch => format!("epoch {epoch} is below --min-epoch"),
     }
@@ -95,26 +100,23 @@ impl Snapshot {
         ]))
     }
 
-    /// Adds the causes that need an operator: the limit on recoveries, or missing finalized blocks.
+    /// Adds the causes that need an operator: the end of the generation, or missing finalized blocks.
     pub fn describe_unready_reason(&self) -> Option<String> {
-        let (reason, height) = (self.get_unready_reason()?, self.status.finalized_height);
-        Some(
-            match (
-                self.status.remaining_recovery_count,
-                self.status.missing_finalized_view,
-            ) {
-                (Some(0), _) => format!(
-                    "{reason}; the epoch has no recovery left, so start from the original data directories, or start a new epoch with `morrow reconfigure recover`"
-                ),
-                (Some(count), _) => format!(
-                    "{reason}; the data directories are copies, and the epoch's remaining recoveries ({count}) need a flag: restart every validator with --accept-lost-votes, then start a new epoch with `morrow reconfigure`"
-                ),
-                (None, Some(view)) => format!(
-                    "{reason}; view {view} is final, but no peer has supplied its blocks above height {height}"
-                ),
-                (None, None) => reason.to_owned(),
-            },
-        )
+        let (reason, status) = (self.get_unready_reason()?, &self.status);
+        Some(if status.voting == VotingState::Ended {
+            format!("{reason}; {GENERATION_ENDED}")
+        } else if status.needs_generation {
+            format!(
+                "{reason}; more than f validators have lost or copied their vote logs, so start them from the original data directories, or start a new generation with `morrow recover`"
+            )
+        } else if let Some(view) = status.missing_finalized_view {
+            format!(
+                "{reason}; view {view} is final, but no peer has supplied its blocks above height {}. If more than f validators were rolled back, the log has forked or lost those blocks, and needs `morrow recover`",
+                status.finalized_height
+            )
+        } else {
+            reason.to_owned()
+        })
     }
 
     /// Voting means that consensus votes leave for enough peers to form a quorum.
@@ -133,17 +135,11 @@ impl Snapshot {
             VotingState::Recovering {
                 answer_count,
                 required_count,
-            } if answer_count >= required_count => format!(
-                "the vote log was lost, and no quorum has voted to resume from height {}",
-                self.status.durable_height
-            ),
-            VotingState::Recovering {
-                answer_count,
-                required_count,
             } => format!(
                 "the vote log was lost, and {answer_count} of {required_count} required peers with an intact one have answered"
             ),
             VotingState::Following => describe_participation(&self.status),
+            VotingState::Ended => GENERATION_ENDED.to_owned(),
             VotingState::Abstaining { floor } => format!(
                 "an earlier run may have voted up to view {floor}, which the network has yet to pass"
             ),

@@ -7,7 +7,7 @@ use crate::error::Result;
 use crate::frame::FrameKind;
 use crate::log_file::{LogFile, read_values};
 
-const FILE_NAME: &str = "batch-loss";
+pub(crate) const FILE_NAME: &str = "batch-loss";
 
 /// Returns the highest view that the vote log `log` had at the latest loss, and records a new loss.
 pub(crate) fn restore_loss_view(

@@ -101,6 +101,21 @@ impl Catalog {
         self.entries.insert(height, entry);
     }
 
+    /// Forgets every block above `height`, because other blocks will take those heights.
+    pub fn truncate_blocks(&mut self, height: u64) {
+        for heights in [
+            &mut self.held,
+            &mut self.damaged,
+            &mut self.previously_held,
+            &mut self.dropped,
+        ] {
+            heights.remove(height + 1..=u64::MAX);
+        }
+        self.entries.split_off(&(height + 1));
+        self.height = self.held.last().map_or(0, |range| *range.end());
+        self.first_height = self.first_height.min(height + 1);
+    }
+
     /// Keeps retention from deleting `segment` until `height` is pruned.
     pub fn retain_segment(&mut self, segment: u32, height: u64) {
         let highest = self.segment_heights.entry(segment).or_default();

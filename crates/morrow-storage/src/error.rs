@@ -8,7 +8,7 @@ use morrow_types::{Height, ValidatorIndex};
 
 use crate::STORAGE_FORMAT_VERSION;
 
-pub(crate) type Result<T> = std::result::Result<T, StorageError>;
+pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 /// A storage failure. Any error from a log must stop the process.
 #[derive(Debug, thiserror::Error)]

@@ -59,6 +59,7 @@ pub(crate) enum FrameKind {
     SenderPage = 12,
     BatchLoss = 13,
     EvidenceCopy = 14,
+    Truncation = 15,
 }
 
 /// A byte range of a segment. Files other than segments use the number 0.

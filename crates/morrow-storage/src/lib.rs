@@ -3,6 +3,7 @@
 //! The crate has no thread, clock or randomness, so the node and the simulator run the same code.
 //! `docs/storage.md` describes the files.
 
+mod abandonment;
 mod archive;
 mod batch_loss;
 mod block_writer;
@@ -38,6 +39,7 @@ mod store;
 mod timestamps;
 mod vote_log;
 
+pub use abandonment::{AbandonedBlocks, UnopenedDirectory};
 pub use archive::{ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveReader, export_archive};
 pub use data_log::DataLog;
 pub use directory::STORAGE_FORMAT_VERSION;

@@ -55,8 +55,11 @@ pub fn initialize(
     if let Some(name) = directory.list_files()?.into_iter().find(is_store_file) {
         return Err(StorageError::AlreadyInitialized(name));
     }
-    let records = vec![LogRecord::VoteFloor(Some(View(0)))];
-    VoteLog::create(directory, records, false, 0).map(drop)
+    let mut records = vec![LogRecord::VoteFloor(Some(View(0)))];
+    if network.generation != network.id {
+        records.push(LogRecord::Generation(network.generation));
+    }
+    VoteLog::create(directory, records, 0).map(drop)
 }
 
 /// Opens a data directory, which may be empty. Everything that it restores is durable on return.
@@ -83,7 +86,7 @@ fn open_directory(
     is_quota_full: bool,
 ) -> Result<Opened> {
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
-    let (log, is_closed) = read_vote_log(&directory)?;
+    let log = read_vote_log(&directory)?;
     let evidence = Contents::<Evidence>::read(&directory)?;
     let epochs = Contents::<EpochRecord>::read(&directory)?;
     directory.sync()?;
@@ -126,7 +129,7 @@ fn open_directory(
     let batch_loss_view =
         restore_loss_view(&directory, &log, checkpoint.as_ref(), has_lost_frames)?;
     let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence, &epochs)?;
-    let vote_log = VoteLog::create(directory, log.clone(), is_closed, options.vote_log_bytes)?;
+    let vote_log = VoteLog::create(directory, log.clone(), options.vote_log_bytes)?;
     let reader = BlockReader { store };
     let missing = reader.get_missing();
     let required_digests = (missing.iter())

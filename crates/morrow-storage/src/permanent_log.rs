@@ -140,7 +140,7 @@ impl<T: PermanentRecord> PermanentLog<T> {
         self.file.as_mut().map_or(Ok(()), LogFile::sync)
     }
 
-    fn write_file(directory: &Directory, records: &[T]) -> Result<LogFile> {
+    pub fn write_file(directory: &Directory, records: &[T]) -> Result<LogFile> {
         LogFile::create(directory, T::FILE_NAME, 0, 0, |file| {
             append_records(file, records)
         })

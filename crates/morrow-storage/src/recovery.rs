@@ -15,7 +15,7 @@ use crate::directory::File;
 use crate::error::{Result, ignore_damage};
 use crate::file_check::FileCheck;
 use crate::frame::{FrameKind, Location};
-use crate::index::{IndexEntry, write_index};
+use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, write_index};
 use crate::layout::{BlockHead, SegmentStart, decode_key_entry};
 use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, scan_segment};
 use crate::manifest::{
@@ -214,6 +214,18 @@ fn apply_frame(
             if start.first_height.0 > catalog.first_height {
                 catalog.prune_blocks(start.first_height.0);
             }
+        }
+        FrameKind::Truncation => {
+            let height = u64::try_from_slice(payload)
+                .ok()
+                .filter(|it| *it < u64::MAX)?;
+            store.get_catalog_mut().truncate_blocks(height);
+            replay.recoveries.remove(height + 1..=u64::MAX);
+            replay.first_files.index = replay
+                .first_files
+                .index
+                .min(height / HEIGHTS_PER_INDEX_FILE);
+            replay.batches.clear();
         }
         FrameKind::Batch => {
             let id = BatchId::deserialize(&mut payload).ok()?;

@@ -18,7 +18,7 @@ const LOST_MARKER_NAME: &str = "votes.lost";
 
 /// Starts a frame with the file's creation time. No [`LogRecord`] has this tag.
 const CREATION_TIME_TAG: u8 = u8::MAX;
-/// The whole last frame after a clean stop.
+/// Releases up to 0.4.0 ended the log with this frame at a clean stop.
 const CLEAN_STOP_TAG: u8 = u8::MAX - 1;
 
 enum Entry {
@@ -50,15 +50,13 @@ impl VoteLog {
         directory.sync()
     }
 
-    /// Replaces the file with one that holds `records`, which are durable on return. If
-    /// `is_closed`, it still ends with a clean stop, because a start can end before its first record.
+    /// Replaces the file with one that holds `records`, which are durable on return.
     pub(crate) fn create(
         directory: Directory,
         records: Vec<LogRecord>,
-        is_closed: bool,
         file_bytes: u32,
     ) -> Result<Self> {
-        let file = write_file(&directory, &records, is_closed, file_bytes)?;
+        let file = write_file(&directory, &records, file_bytes)?;
         if !records.iter().any(is_vote_floor) && directory.open_file(LOST_MARKER_NAME)?.is_some() {
             directory.remove_file(LOST_MARKER_NAME)?;
             directory.sync()?;
@@ -101,14 +99,6 @@ impl VoteLog {
         })
     }
 
-    /// Durably records a clean stop, so that a copy of the log yields [`LogRecord::CopiedLog`].
-    pub fn close(&mut self) -> Result<()> {
-        self.0.run(|writer| {
-            (writer.file).append_value(FrameKind::LogRecord, &CLEAN_STOP_TAG)?;
-            writer.file.sync()
-        })
-    }
-
     /// Drops the pruned records from the file if it is nearly full, and is free otherwise.
     ///
     /// A driver calls this after it has reported a sync, so that no vote waits for the rewrite.
@@ -134,7 +124,7 @@ impl Writer {
     fn compact_above(&mut self, threshold_bytes: u32) -> Result<()> {
         // Waiting for the file to double keeps the total cost linear while nothing is pruned.
         if self.file.get_end() > threshold_bytes.max(self.compacted_bytes.saturating_mul(2)) {
-            self.file = write_file(&self.directory, &self.records, false, self.file_bytes)?;
+            self.file = write_file(&self.directory, &self.records, self.file_bytes)?;
             self.compacted_bytes = self.file.get_end();
         }
         Ok(())
@@ -150,12 +140,7 @@ fn append_creation_time(file: &mut LogFile) -> Result<()> {
     Ok(())
 }
 
-fn write_file(
-    directory: &Directory,
-    records: &[LogRecord],
-    is_closed: bool,
-    file_bytes: u32,
-) -> Result<LogFile> {
+fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> Result<LogFile> {
     LogFile::create(directory, VOTE_LOG_NAME, 0, file_bytes.into(), |file| {
         if !records.iter().all(is_vote_floor) {
             append_creation_time(file)?;
@@ -163,29 +148,26 @@ fn write_file(
         for record in records {
             file.append_value(FrameKind::LogRecord, record)?;
         }
-        if is_closed {
-            file.append_value(FrameKind::LogRecord, &CLEAN_STOP_TAG)?;
-        }
         Ok(())
     })
 }
 
 fn is_vote_floor(record: &LogRecord) -> bool {
-    matches!(record, LogRecord::VoteFloor(_) | LogRecord::CopiedLog)
+    matches!(record, LogRecord::VoteFloor(_))
 }
 
-/// Returns the unpruned records, and whether the file ends with a clean stop. The records include
-/// no `VoteFloor` if the file is missing, damaged, a copy, or marked as lost.
-pub(crate) fn read_vote_log(directory: &Directory) -> Result<(Vec<LogRecord>, bool)> {
+/// Returns the unpruned records. They include no `VoteFloor` and no nonce
+/// if the file is missing, damaged, a copy, or marked as lost.
+pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
     let Some((entries, scan)) = read_values(directory, VOTE_LOG_NAME, FrameKind::LogRecord)? else {
-        return Ok((Vec::new(), false));
+        return Ok(Vec::new());
     };
     let file = directory.open_file(VOTE_LOG_NAME)?;
     let actual_ns = file.map_or(Ok(None), |file| file.get_creation_time_ns())?;
     let (mut records, mut is_copy) = (Vec::new(), false);
-    let is_closed = matches!(entries.last(), Some(Entry::CleanStop));
     for entry in entries {
         match entry {
+            Entry::Record(LogRecord::LegacyCopiedLog) => records.push(LogRecord::VoteFloor(None)),
             Entry::Record(record) => records.push(record),
             Entry::CreationTimeNs(time_ns) => is_copy = actual_ns != Some(time_ns),
             Entry::CleanStop => {}
@@ -193,20 +175,18 @@ pub(crate) fn read_vote_log(directory: &Directory) -> Result<(Vec<LogRecord>, bo
     }
     let is_lost = scan.is_damaged || directory.open_file(LOST_MARKER_NAME)?.is_some();
     if is_lost || is_copy {
-        let floor = records
-            .extract_if(.., |record| is_vote_floor(record))
-            .last();
-        let was_intact = matches!(
-            floor,
-            Some(LogRecord::VoteFloor(Some(_)) | LogRecord::CopiedLog)
-        );
-        records.extend((was_intact && is_closed && !is_lost).then_some(LogRecord::CopiedLog));
+        records.retain(|record| !is_vote_floor(record));
+        for record in &mut records {
+            if let LogRecord::GenerationEnd(end) = record {
+                end.nonce = None;
+            }
+        }
     }
     prune_records(&mut records);
-    Ok((records, is_closed))
+    Ok(records)
 }
 
-/// Keeps the latest `VoteFloor`, the highest `PruneFloor`, and the records at or above that floor.
+/// Keeps the latest `VoteFloor` and `GenerationEnd`, the highest `PruneFloor`, and the records at or above that floor.
 fn prune_records(records: &mut Vec<LogRecord>) {
     let (mut vote_floor_index, mut prune_floor_index, mut floor) = (0, 0, View(0));
     for (index, record) in records.iter().enumerate() {
@@ -218,11 +198,15 @@ fn prune_records(records: &mut Vec<LogRecord>) {
             _ => {}
         }
     }
+    let end_index = records
+        .iter()
+        .rposition(|it| matches!(it, LogRecord::GenerationEnd(_)));
     let mut indexes = 0..;
     records.retain(|record| {
         let index = indexes.next();
         match record {
             _ if is_vote_floor(record) => index == Some(vote_floor_index),
+            LogRecord::GenerationEnd(_) => index == end_index,
             LogRecord::PruneFloor(_) => index == Some(prune_floor_index),
             _ => record.get_view().is_none_or(|view| view >= floor),
         }

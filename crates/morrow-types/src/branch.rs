@@ -27,6 +27,13 @@ struct Recovery {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryHistory(Vec<Recovery>);
 
+impl View {
+    /// Returns whether a recovery can lie between `earlier` and this view of the same epoch.
+    pub fn has_recovery_since(self, earlier: Self) -> bool {
+        self.get_epoch() == earlier.get_epoch() && self >= earlier.plus(1 << 30)
+    }
+}
+
 impl RecoveryHistory {
     /// `words` also holds the [`crate::EarlyRanges`]. A recovery is encoded as a range that starts
     /// at height 0, which every release skips as invalid.

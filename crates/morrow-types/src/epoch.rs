@@ -11,8 +11,6 @@ use crate::{Height, Network, View, get_first_index};
 const VIEW_BITS: u32 = 36;
 /// The highest epoch whose batch indexes fit in 64 bits.
 pub const MAX_EPOCH: u64 = 4095;
-/// A recovery skips at least this many views: four months at the shortest block interval.
-const RECOVERY_GAP: u64 = 1 << 30;
 
 impl View {
     /// Returns the view of the handover into `epoch`. The epoch's first view follows it.
@@ -28,18 +26,6 @@ impl View {
     /// Returns the epoch that the view belongs to.
     pub fn get_epoch(self) -> u64 {
         self.0 >> VIEW_BITS
-    }
-
-    /// Returns the view in which a network at this view resumes from the block at `height`, unless
-    /// the epoch has no room. Each height has its own view, so votes for two heights do not conflict.
-    pub fn get_recovery_view(self, height: Height) -> Option<Self> {
-        let view = self.plus(2 * RECOVERY_GAP - self.0 % RECOVERY_GAP + height.0 % (1 << 20));
-        (view.get_epoch() == self.get_epoch()).then_some(view)
-    }
-
-    /// Returns whether a recovery can lie between `earlier` and this view of the same epoch.
-    pub fn has_recovery_since(self, earlier: Self) -> bool {
-        self.get_epoch() == earlier.get_epoch() && self >= earlier.plus(RECOVERY_GAP)
     }
 }
 

@@ -11,8 +11,8 @@ use morrow_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DATA_BUDGETS, LANE_WEIGHTS, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Network, TrustRow,
-    encode, get_quorum, hash_value,
+    DATA_BUDGETS, LANE_WEIGHTS, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Network,
+    SignedGeneration, TrustRow, encode, get_quorum, hash_value,
 };
 
 /// The format of a genesis without lane settings, which clients of every release can load.
@@ -127,6 +127,11 @@ pub struct Genesis {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub trust: Vec<TrustRow>,
+    /// The documents of the generations after the first, which validators need. Like `trust`, they are
+    /// not part of the network id.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub generations: Vec<SignedGeneration>,
 }
 
 /// A reason to refuse a genesis.
@@ -187,6 +192,7 @@ impl Genesis {
             threshold: dealing.public,
             lanes: None,
             trust: Vec::new(),
+            generations: Vec::new(),
         };
         (
             genesis,

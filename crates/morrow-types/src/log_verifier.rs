@@ -3,7 +3,7 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use morrow_crypto::{CertificateVerifier, GroupKey, GroupVerifier, KeyError};
+use morrow_crypto::{CertificateVerifier, Curve, GroupKey, GroupVerifier, KeyError};
 
 use crate::{
     Certificate, CertifiedHeader, ChangeError, EpochRecord, Handover, KeyLink, Network, ProofError,
@@ -86,7 +86,15 @@ impl LogVerifier {
         Self::with_key_loader(table, load_key)
     }
 
-    /// Like [`Self::new`], for any curve.
+    /// Like [`Self::new`], for the curve `C`.
+    pub fn for_curve<C: Curve>(table: TrustTable) -> Result<Self, KeyError> {
+        Self::with_key_loader(
+            table,
+            Arc::new(|key| Ok(Arc::new(GroupVerifier::<C>::for_curve(key)?))),
+        )
+    }
+
+    /// Like [`Self::new`], for any verifier.
     pub fn with_key_loader(table: TrustTable, load_key: KeyLoader) -> Result<Self, KeyError> {
         let state = RwLock::new(Arc::new(PreparedTable::new(table, None, &load_key)?));
         Ok(Self { load_key, state })
@@ -163,6 +171,24 @@ impl LogVerifier {
         let row = state.table.get_row(height);
         state.keys[&row.group_key]
             .verify_certificate(&subject.to_statement(row.generation, false), signature)
+    }
+
+    /// Returns whether an ended generation has certified the header, and a later one has abandoned it.
+    /// `other_keys` are those of handovers that may be abandoned too.
+    pub fn is_abandoned(&self, certified: &CertifiedHeader, other_keys: &[GroupKey]) -> bool {
+        let state = self.get_state();
+        let mut ended = Vec::from_iter(state.table.get_rows().iter().map(|row| row.generation));
+        ended.dedup();
+        ended.pop();
+        let other_keys = other_keys
+            .iter()
+            .filter_map(|key| (self.load_key)(key).ok());
+        state.verify_certified(certified).is_err()
+            && (state.keys.values().cloned().chain(other_keys)).any(|key| {
+                ended
+                    .iter()
+                    .any(|id| certified.verify_signature(*id, &*key).is_ok())
+            })
     }
 
     /// Applies [`TrustTable::merge`].

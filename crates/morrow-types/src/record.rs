@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Certificate, CertifiedHeader, DurableBlock, Evidence, Handover, Height, Package,
@@ -28,19 +29,57 @@ pub enum LogRecord {
     Proposal(Arc<Proposal>),
     /// A verified consensus certificate.
     Certificate(Arc<Certificate>),
-    /// The network has had a recovery, so certified blocks may be abandoned. It is never pruned.
-    Recovery,
-    /// Counts as `VoteFloor(None)`. The log is a copy of one that a clean stop had closed, so it
-    /// lacks votes only if the original has run again. A handover also writes it in place of a
-    /// floor that the network has not passed.
-    CopiedLog,
+    /// Releases up to 0.4.0 marked a recovery with it. It has no effect.
+    LegacyRecovery,
+    /// Releases up to 0.4.0 marked a copied log with it. Storage reads it as `VoteFloor(None)`.
+    LegacyCopiedLog,
+    /// The log belongs to the generation with this id, and otherwise to the first. It is never pruned.
+    Generation(Digest),
+    /// The validator casts no further consensus vote. The latest of these is never pruned.
+    GenerationEnd(GenerationEnd),
+}
+
+/// The state of a validator that is prepared for the next [`crate::Generation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GenerationEnd {
+    /// See [`crate::MemberReport::nonce`]. Storage clears it in a log that may be an outdated copy.
+    pub nonce: Option<Digest>,
+    /// The Unix time at which voting ended.
+    pub prepared_ms: u64,
+    /// The validator takes no higher block, and casts no stored vote for one.
+    pub max_height: Height,
+    /// The id of the generation that the operator has installed.
+    pub accepted_generation: Option<Digest>,
+}
+
+impl GenerationEnd {
+    /// Returns the latest one in a vote log.
+    pub fn find_latest(log: &[LogRecord]) -> Option<Self> {
+        log.iter().rev().find_map(|record| match record {
+            LogRecord::GenerationEnd(end) => Some(*end),
+            _ => None,
+        })
+    }
 }
 
 impl LogRecord {
+    /// Returns the id of the generation that `log` belongs to, unless that is the first.
+    pub fn find_generation(log: &[Self]) -> Option<Digest> {
+        log.iter().find_map(|record| match record {
+            Self::Generation(id) => Some(*id),
+            _ => None,
+        })
+    }
+
     /// Returns the view that decides when the record can be pruned. Floors have none.
     pub fn get_view(&self) -> Option<View> {
         match self {
-            Self::VoteFloor(_) | Self::PruneFloor(_) | Self::Recovery | Self::CopiedLog => None,
+            Self::VoteFloor(_)
+            | Self::PruneFloor(_)
+            | Self::LegacyRecovery
+            | Self::LegacyCopiedLog
+            | Self::Generation(_)
+            | Self::GenerationEnd(_) => None,
             Self::Vote(subject) => subject.get_view(),
             Self::Proposal(proposal) => Some(proposal.view),
             Self::Certificate(certificate) => certificate.subject.get_view(),
@@ -118,7 +157,8 @@ impl EpochRecord {
 }
 
 /// The sequencer's state after a durable block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Checkpoint {
     /// The block's header and certificate.
     pub certified: CertifiedHeader,

@@ -45,6 +45,7 @@ define_commands! {
     Attack => attack,
     Dkg => dkg,
     Reconfigure => reconfigure,
+    Recover => recover,
     Evidence => evidence,
     Bench => bench,
     Keygen => keygen,

@@ -31,16 +31,16 @@ const APPROVAL_FORMAT_VERSION: u32 = 1;
 /// A member's configuration and key files.
 pub struct KeyStore {
     pub(super) config_path: PathBuf,
-    pub(super) config: Config,
+    pub(crate) config: Config,
     /// The directory of `key_file`.
     pub(super) directory: PathBuf,
-    pub(super) genesis: Genesis,
-    pub(super) keys: MemberKeys,
+    pub(crate) genesis: Genesis,
+    pub(crate) keys: MemberKeys,
     /// The error of the first key file that exists and is not in `keys`.
     pub(super) key_error: Option<anyhow::Error>,
     /// The error of the first card secret that did not load.
     pub(super) card_error: OnceLock<anyhow::Error>,
-    verifier: LogVerifier,
+    pub(crate) verifier: LogVerifier,
 }
 
 /// A change that the member's own files do not show to be superseded.

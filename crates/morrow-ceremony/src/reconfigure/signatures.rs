@@ -6,7 +6,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Signature, hash_parts};
 use morrow_dkg::ProposedChange;
-use morrow_types::{AdminSignature, Change, Configuration, EpochMember, MemberId, get_quorum};
+use morrow_types::{
+    AdminSignature, Change, Configuration, EpochMember, Generation, MemberId, get_quorum,
+};
 
 use super::description::{format_member, format_members};
 use super::{AdminSigner, KeyStore, SigningOutcome};
@@ -56,6 +58,16 @@ impl<'a> SignatureSet<'a> {
             file_suffix: format!("-{}", hex::encode(&hash_parts(&[&message]).0[..8])),
             signers: &next.change,
             message,
+        }
+    }
+
+    pub fn for_generation(channel: &'a Path, generation: &'a Generation) -> Self {
+        Self {
+            channel,
+            purpose: "generation-approval",
+            file_suffix: format!("-{}", hex::encode(&generation.compute_id().0[..8])),
+            signers: &generation.configuration.change,
+            message: generation.get_approval_message(),
         }
     }
 

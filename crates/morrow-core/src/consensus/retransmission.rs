@@ -88,33 +88,6 @@ impl Consensus {
         }
     }
 
-    /// After a recovery, a certificate needs f + 1 witnesses, so every peer is asked for it.
-    pub fn broadcast_certificate_requests(&self, io: &mut Context) {
-        for &(first, last) in self.certificate_fetcher.iter_keys() {
-            io.broadcast(Message::GetCertificates { first, last });
-        }
-    }
-
-    /// Makes this validator a witness of the requested certificates that it has signed and lacks.
-    pub fn send_requested_votes(
-        &self,
-        io: &mut Context,
-        peer: ValidatorIndex,
-        first: View,
-        last: View,
-    ) {
-        if io.has_unsynced_broadcasts() {
-            return;
-        }
-        let views = (first.0..=last.0).rev().take(MAX_REQUESTED_VIEWS as usize);
-        let votes = views.flat_map(|view| self.voter.iter_votes(View(view)));
-        for vote in votes.filter(|vote| vote.subject.ends_view()) {
-            if !self.store.is_certified(vote.subject) {
-                io.send(peer, Message::Vote(vote.clone()));
-            }
-        }
-    }
-
     /// Asks for the certificates of `last` and the views below it. A forwarded one is usually
     /// being verified already, so the first attempt waits a little.
     pub(super) fn fetch_certificates(

@@ -148,14 +148,6 @@ impl ViewStore {
         certificates.find(|certificate| matches!(certificate.subject, Subject::Finalize { .. }))
     }
 
-    /// Returns the highest view of a recovery that resumes from `proposal` of `view`.
-    pub fn find_recovery_view(&self, (view, proposal): (View, Digest)) -> Option<View> {
-        let views = self.certificates.keys().rev().copied();
-        views
-            .take_while(|other| other.has_recovery_since(view))
-            .find(|other| self.get_notarized(*other) == Some(proposal))
-    }
-
     /// A finalization implies the notarization of the same proposal.
     pub(super) fn get_notarized(&self, view: View) -> Option<Digest> {
         if view == self.finalized.0 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    Configuration, EpochRecord, Handover, LogHeader, MemberId, Network, ValidatorIndex,
+    Configuration, EpochRecord, Generation, Handover, LogHeader, MemberId, Network, ValidatorIndex,
     ValidatorSet,
 };
 
@@ -87,6 +87,20 @@ impl Epoch {
             share_holders: ValidatorSet::default(),
             erased_with_share: None,
         }
+    }
+
+    /// Returns the first epoch of `generation`, before its handover is certified. It has no seed yet.
+    pub fn from_generation(genesis: &Network, generation: &Generation) -> Self {
+        let handover = Arc::new(generation.to_handover(genesis, genesis.initial_seed));
+        Self {
+            handover: None,
+            ..Self::new(genesis, Some(handover), &generation.configuration)
+        }
+    }
+
+    /// Returns whether this is the result of [`Self::from_generation`].
+    pub fn awaits_handover(&self) -> bool {
+        self.network.origin.is_some() && self.handover.is_none()
     }
 
     /// Applies what an earlier run stored: the header of its last block, and its epoch log.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use morrow_types::{
     Channel, Envelope, EpochRecord, EpochStatus, Handover, Inventory, MemberId, Message, Package,
-    get_branch_threshold, get_fault_count,
 };
 
 use super::group_keys::verify_handover;
@@ -71,11 +70,6 @@ impl EpochManager {
     pub(super) fn receive_early_message(&mut self, from: Sender, envelope: Envelope) {
         let exchange = &mut self.epoch.exchange;
         exchange.sources.insert(from, true);
-        if let Some(index) = self.epoch.configuration.change.find_index(from.member)
-            && matches!(envelope.message, Message::EpochStatus(_))
-        {
-            exchange.ahead_members.insert(index);
-        }
         self.step_at = self.step_at.min(exchange.next_round_at);
         if self.transition.is_none() && self.epoch.packages.pending.is_empty() {
             return;
@@ -174,46 +168,18 @@ impl EpochManager {
         }
     }
 
-    /// A member that its peers refuse can neither ask nor survey them, and gets their notices from
-    /// the driver. Returns whether `handover` is a new notice, and more than 2f members have sent one.
-    /// One of them is then on the current branch, even if this log is not.
+    /// A member that its peers refuse cannot ask them, and gets their notices from the driver.
+    /// Returns whether `handover` is the first notice of `from`.
     fn add_departure_notice(&mut self, from: Sender, handover: &Handover) -> bool {
         let epoch = &mut self.epoch;
         (handover.configuration.change).has_departed(self.setup.member)
             && epoch.configuration.change.find_index(from.member).is_some()
             && epoch.removal_senders.insert(from.member)
-            && epoch.removal_senders.len() >= get_branch_threshold(epoch.network.validator_count)
-    }
-
-    /// Returns how many known peers must be running while the epoch of `handover` has a quorum.
-    fn count_required_peers(&self, handover: &Handover) -> usize {
-        let next = &handover.configuration.change;
-        let remaining = self
-            .epoch
-            .configuration
-            .change
-            .members
-            .iter()
-            .filter(|member| {
-                next.find_member(member.id)
-                    .is_some_and(|other| other.identity == member.identity)
-            });
-        remaining
-            .count()
-            .saturating_sub(get_fault_count(next.members.len()) + 1)
     }
 
     pub(super) fn receive_handover(&mut self, from: Sender, handover: Arc<Handover>) {
-        let is_accepted = if self.epoch.exchange.asked.remove(&from) {
-            self.role.get_log().accepts_handover(
-                self.role.get_io(),
-                &handover,
-                self.epoch.exchange.ahead_members,
-                self.count_required_peers(&handover),
-            )
-        } else {
-            self.add_departure_notice(from, &handover)
-        };
+        let is_accepted =
+            self.epoch.exchange.asked.remove(&from) || self.add_departure_notice(from, &handover);
         if is_accepted
             && self.transition.is_none()
             && self.handovers.get(handover.get_epoch()).is_none()

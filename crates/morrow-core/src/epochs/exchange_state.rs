@@ -4,14 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Envelope, EpochStatus, MemberId, ValidatorSet};
+use morrow_types::{Envelope, EpochStatus, MemberId};
 
 use crate::io::Sender;
 
 #[derive(Default)]
 pub(super) struct Exchange {
-    /// The members that have sent their status in a later epoch, which follows any header.
-    pub ahead_members: ValidatorSet,
     /// The peers that may have something new, and whether each claims a later epoch.
     pub sources: BTreeMap<Sender, bool>,
     pub next_round_at: Duration,

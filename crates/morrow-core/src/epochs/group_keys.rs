@@ -33,7 +33,6 @@ pub(super) fn needs_later_key(message: &Message, sender_epoch: u64, epoch: u64) 
     let end_view = View::from_epoch(epoch + 1);
     match message {
         Message::BlockChunk(chunk) => chunk.certified.header.view > end_view,
-        Message::DurableHeader(block) => block.certified.header.view > end_view,
         Message::Certificate(_) => sender_epoch > epoch,
         _ => false,
     }

@@ -6,12 +6,14 @@
 //! - `preparation` loads the next keys, claims to be prepared, and erases the retired keys.
 //! - `transition` lets the old machine finish its jobs and writes, and passes the log to the new one.
 //! - `follower` holds the log in an epoch in which the member cannot vote.
+//! - `generation` certifies the handover with which a new generation starts.
 
 mod answers;
 mod epoch;
 mod exchange;
 mod exchange_state;
 mod follower;
+mod generation;
 mod group_keys;
 mod handovers;
 mod keys;

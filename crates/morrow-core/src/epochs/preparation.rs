@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{PROTOCOL_VERSIONS, View};
+use morrow_types::PROTOCOL_VERSIONS;
 
 use super::epoch::Epoch;
 use super::manager::EpochManager;
@@ -15,7 +15,6 @@ use crate::keyring::EpochKeys;
 use crate::outcome::ChangeOutcome;
 use crate::pacemaker::delays::{DEPARTURE_PERIOD, get_heartbeat_period};
 use crate::status::{Participation, Preparation};
-use crate::voting::VoteFloors;
 
 impl EpochManager {
     /// Returns the epoch that a transition leads to, or else the current one.
@@ -80,14 +79,6 @@ impl EpochManager {
         }
     }
 
-    /// Returns whether a validator with `floors` may have voted in a later epoch, and forgotten it.
-    pub(super) fn is_loss_unresolved(&self, floors: VoteFloors) -> bool {
-        let is_resolved = |floor| (self.setup.rules.is_loss_resolved)(floor, floors.prune);
-        floors
-            .vote
-            .is_none_or(|floor| floor > View(0) && !is_resolved(floor))
-    }
-
     /// Returns `None` unless `pending` lists this member.
     fn get_preparation(&self, pending: &PendingChange) -> Option<Preparation> {
         let next = &pending.configuration.change;
@@ -98,7 +89,11 @@ impl EpochManager {
             Preparation::MissingShare
         } else if !pending.keys.is_prepared {
             Preparation::UnusableKeyFiles
-        } else if self.is_loss_unresolved(self.role.get_floors()) {
+        } else if self
+            .role
+            .get_vote_state()
+            .is_loss_unresolved(&self.setup.rules)
+        {
             Preparation::LostVotes
         } else if !self.role.has_history(self.now) {
             Preparation::MissingBlocks
@@ -142,9 +137,7 @@ impl EpochManager {
     /// The old shares stay until the new ones have certified a block. A member that lacks its share
     /// keeps the secrets that it needs to obtain it, so its arrival starts another erasure.
     ///
-    /// A recovery may have abandoned that block, and the new branch can have an epoch of the same
-    /// number, whose share the erasure would destroy. So a quorum must also claim shares of this very
-    /// configuration, which no other message identifies.
+    /// A quorum must also claim shares of this configuration, so that the new key is in use.
     pub(super) fn retire_previous_epoch(&mut self) {
         let (now, epoch) = (self.now.monotonic, &mut self.epoch);
         if epoch.handover.is_none()
@@ -159,12 +152,11 @@ impl EpochManager {
         {
             epoch.departed.clear();
         }
-        let log = self.role.get_log();
         let has_share = epoch.keys.get_signer().is_some();
         let has_departed = epoch.configuration.change.has_departed(self.setup.member);
-        let peers = (epoch.share_holders.iter()).filter(|peer| !log.has_conflict_with(*peer));
         // A departed member may know the addresses of no more than quorum - 1 members.
-        if peers.count() + usize::from(has_share || has_departed) < epoch.network.quorum {
+        if epoch.share_holders.len() + usize::from(has_share || has_departed) < epoch.network.quorum
+        {
             return;
         }
         if epoch.erased_with_share.replace(has_share) != Some(has_share) {

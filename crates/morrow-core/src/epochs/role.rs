@@ -8,7 +8,7 @@ use super::follower::PassiveMember;
 use crate::io::{Context, Input, Now, Output, Ticket};
 use crate::log::Log;
 use crate::validator::{EpochMachine, MemberState};
-use crate::voting::VoteFloors;
+use crate::voting::VoteState;
 
 pub(super) enum Role {
     Voter(Box<dyn EpochMachine>),
@@ -62,17 +62,10 @@ impl Role {
         }
     }
 
-    pub fn get_log_mut(&mut self) -> &mut Log {
+    pub fn get_vote_state(&self) -> VoteState {
         match self {
-            Self::Voter(machine) => machine.get_validator_mut().get_log_mut(),
-            Self::PassiveMember(follower) => &mut follower.log,
-        }
-    }
-
-    pub fn get_floors(&self) -> VoteFloors {
-        match self {
-            Self::Voter(machine) => machine.get_validator().get_floors(),
-            Self::PassiveMember(follower) => follower.floors,
+            Self::Voter(machine) => machine.get_validator().get_vote_state(),
+            Self::PassiveMember(follower) => follower.votes,
         }
     }
 

@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use morrow_types::{CertifiedHeader, EpochRecord, Handover, LogRecord, Restored, Transfer, View};
+use morrow_types::{CertifiedHeader, EpochRecord, Handover, Restored, Transfer};
 
 use super::epoch::Epoch;
 use super::follower::PassiveMember;
+use super::generation::GenerationStart;
 use super::manager::{EpochManager, Transition};
 use super::records::take_epoch_records;
 use super::role::Role;
@@ -50,8 +51,10 @@ impl EpochManager {
 
     /// `handover` must be verified.
     pub(super) fn begin_handover(&mut self, handover: Arc<Handover>) {
+        let min_epoch = self.epoch.network.get_epoch() + u64::from(!self.epoch.awaits_handover());
         if self.transition.is_some()
-            || handover.get_epoch() <= self.epoch.network.get_epoch()
+            || handover.get_epoch() < min_epoch
+            || handover.certified.header.height > self.role.get_log().sync.max_height
             || !self.adopt_group_keys(&handover)
         {
             return;
@@ -74,6 +77,13 @@ impl EpochManager {
 
     #[inline]
     pub(super) fn advance_transition(&mut self) {
+        if let Role::PassiveMember(follower) = &self.role
+            && let Some(start) = &follower.generation_start
+            && let Some(handover) = start.get_handover()
+        {
+            self.begin_handover(handover);
+            self.collect_outputs();
+        }
         if matches!(self.role, Role::PassiveMember(_))
             && self.get_participation() == Participation::Member
         {
@@ -124,7 +134,7 @@ impl EpochManager {
             .setup
             .create_config(&self.epoch)
             .create_io(state.log_counts, self.now);
-        let mut follower = Box::new(PassiveMember::new(io, state.log, state.floors));
+        let mut follower = Box::new(PassiveMember::new(io, state.log, state.votes));
         self.enter_epoch(&mut follower);
         self.role = Role::PassiveMember(follower);
         self.collect_outputs();
@@ -136,26 +146,25 @@ impl EpochManager {
 
     /// Applies the rules of the boundary to the log and the vote floor of `follower`.
     fn enter_epoch(&self, follower: &mut PassiveMember) {
-        let PassiveMember {
-            io, log, floors, ..
-        } = follower;
+        let PassiveMember { io, log, votes, .. } = follower;
         log.enter_epoch(io);
         if let Some(handover) = &self.epoch.handover {
             log.add_handover(io, handover);
         }
-        // A floor from an earlier epoch says nothing about this one, in which the validator may
-        // have voted before it lost its state.
-        if floors
-            .vote
-            .is_some_and(|floor| floor > View(0) && floor.get_epoch() < io.network.get_epoch())
+        votes.enter_epoch(io, &self.setup.rules);
+        if let Some(generation) = self
+            .setup
+            .generation
+            .as_ref()
+            .filter(|_| self.epoch.awaits_handover())
         {
-            // As within an epoch, a validator that gives up its floor counts as a clean copy.
-            floors.is_log_copied = self.is_loss_unresolved(*floors);
-            floors.vote = (!floors.is_log_copied).then_some(View(0));
-            io.write_log(match floors.vote {
-                None => LogRecord::CopiedLog,
-                floor => LogRecord::VoteFloor(floor),
-            });
+            log.add_kept_height(io, generation.get_kept_height());
+            let signer = votes.get_vote_floor().and(self.epoch.keys.get_signer());
+            follower.generation_start = Some(GenerationStart::new(
+                generation,
+                &io.network,
+                signer.map(|it| &**it),
+            ));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub(crate) const MAX_STORED_VOTE_LEAD: u64 = 2 * MAX_PENDING_BLOCKS;
 pub(crate) struct BlockSync {
     /// The highest height with a verified durability certificate.
     pub network_height: Height,
+    /// See [`morrow_types::GenerationEnd::max_height`].
+    pub max_height: Height,
     pub downloads: Downloads,
     pub max_live_lag: u64,
     /// Since when the durable height has been below `network_height` without rising.
@@ -64,6 +67,7 @@ impl BlockSync {
         }
         Self {
             network_height: height,
+            max_height: Height(u64::MAX),
             downloads: Downloads::new(&io.network),
             max_live_lag: compute_max_live_lag(io.get_block_interval()),
             waiting_since: io.now,
@@ -93,7 +97,7 @@ impl BlockSync {
         if self.network_height <= durable_height {
             self.waiting_since = io.now;
         }
-        self.network_height = self.network_height.max(height);
+        self.network_height = self.network_height.max(height.min(self.max_height));
     }
 
     pub(super) fn record_progress(&mut self, now: Duration) {

@@ -4,8 +4,8 @@
 //! a long one the validator jumps close to the target, fetches the duplicate window downward,
 //! resumes work, and fills in the rest of history in the background.
 //!
-//! A certificate does not show that its block descends from the tip. So the next block must extend
-//! the log before a jump, unless peers have pruned it. Downloads take no block of another branch.
+//! After an undeclared rollback of a quorum, the log can have forked. So the next block must extend
+//! the log before a jump, unless peers have pruned it.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -98,7 +98,7 @@ impl Log {
             >= MAX_FORWARD_ATTEMPTS;
         if is_refused {
             // Peers with a short retention period may hold fewer than `MAX_PENDING_BLOCKS`.
-            target = target.max(self.sync.get_honest_peer_height(io));
+            target = (target.max(self.sync.get_honest_peer_height(io))).min(self.sync.max_height);
         }
         let is_far = awaited.is_none() && target > next_height.plus(window_length);
         self.link_height = (is_far && self.tip.height > Height(0))
@@ -116,10 +116,7 @@ impl Log {
     pub fn start_downloads(&mut self, io: &mut Context, is_sequencing: bool) {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
-        // A handover raises the target, and can be accepted from fewer peers than the survey needs.
-        let may_advance = !self.is_survey_open(io);
         let sync = &mut self.sync;
-        sync.downloads.filter.set_tip(self.tip.to_position());
         sync.expire_requests(io, &self.tip);
         sync.history.record_sync(io.get_data_counts().synced);
         while sync
@@ -138,9 +135,8 @@ impl Log {
         };
         let mut heights = Vec::new();
         if let Some(height) = sync.jump_height {
-            heights.extend(may_advance.then_some(height));
-        } else if may_advance
-            && sync.network_height > durable_height
+            heights.push(height);
+        } else if sync.network_height > durable_height
             && (sync.network_height > self.tip.height.plus(sync.max_live_lag)
                 || !sync.is_window_complete()
                 || !is_sequencing
@@ -174,15 +170,6 @@ impl Log {
                         .map(Height),
                 );
             }
-        }
-        // Every unidentified block waits for this one, so it is more urgent.
-        let filter = &sync.downloads.filter;
-        if let Some(index) = heights.iter().position(|it| filter.is_unidentified(*it)) {
-            let height = filter
-                .recoveries
-                .find_first_listed_height()
-                .filter(|it| !heights.contains(it));
-            heights.splice(index..index, height);
         }
         let may_start = (sync.unsynced.len() as u64) < count;
         for (height, peer_count) in sync.downloads.update(io, &heights, may_start) {
@@ -238,7 +225,7 @@ impl Log {
     /// already has another block there.
     fn link_predecessor(&mut self, io: &mut Context, header: &LogHeader) -> bool {
         let (sync, height) = (&mut self.sync, header.height.minus(1));
-        let digests = &mut sync.downloads.filter.digests;
+        let digests = &mut sync.downloads.required_digests;
         digests.remove(&header.height);
         if digests
             .remove(&height)
@@ -265,9 +252,21 @@ impl Log {
             .downloads
             .take_block(|height| height == forward_height)?;
         let header = block.certified.header;
+        // Across a gap, only the order of views and timestamps can show a fork.
+        let extends_log = if header.height == next_height {
+            header.previous == self.tip.digest
+        } else {
+            header.view > self.tip.view && header.timestamp_ms > self.tip.timestamp_ms
+        };
+        if !extends_log {
+            io.emit(Event::Diverged {
+                height: self.tip.height,
+            });
+            return None;
+        }
         if header.height > next_height {
             if let Some(durable) = self.get_durable_header().map(|block| block.header) {
-                let digests = &mut self.sync.downloads.filter.digests;
+                let digests = &mut self.sync.downloads.required_digests;
                 digests.insert(durable.height, durable.compute_digest());
             }
             self.pending.clear();
@@ -277,16 +276,10 @@ impl Log {
             self.sync.window_height = header.height.minus(1);
             self.sync.window_timestamp_ms = header.timestamp_ms;
             self.link_predecessor(io, &header);
-        } else if header.previous != self.tip.digest {
-            io.emit(Event::Diverged {
-                height: header.height,
-            });
-            return None;
         }
         self.sync.jump_height = None;
         self.sync.recent_block_bytes = header.transfer_bytes;
         self.tip = Tip::from_block(&io.network, &header, &block.lane_indexes);
-        self.sync.downloads.filter.set_tip(self.tip.to_position());
         if let Some(window) = &mut self.window {
             window.extend(&block.body.keys);
             window.expire(&io.network, header.timestamp_ms);

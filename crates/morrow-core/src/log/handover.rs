@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use morrow_crypto::{Digest, Signer};
-use morrow_types::{Finality, Handover, get_base_index};
+use morrow_types::{Finality, Handover, Height, get_base_index};
 
 use super::sequencer::Expansion;
 use super::state::Log;
 use crate::io::Context;
-use crate::sync::Downloads;
 
 impl Log {
     /// Sequences the handover to `configuration`, once every lower block is synced with its
@@ -39,9 +38,7 @@ impl Log {
 
     /// Continues with the peers and parameters of `io`. No job may be running, and no write unsynced.
     pub fn enter_epoch(&mut self, io: &Context) {
-        let previous = std::mem::replace(&mut self.sync.downloads, Downloads::new(&io.network));
-        self.sync.downloads.filter = previous.filter;
-        self.reset_survey(io);
+        self.sync.downloads.enter_epoch(&io.network);
         self.sync.history.clear_refusals();
         self.sync.peer_heights.clear();
         self.sync.set_block_period(io.get_block_interval());
@@ -51,6 +48,12 @@ impl Log {
                 (self.rules.get_window_time_ms)(self.tip.timestamp_ms),
             );
         }
+    }
+
+    /// Makes the last block that the generation keeps a target of catch-up.
+    pub fn add_kept_height(&mut self, io: &Context, height: Height) {
+        self.sync
+            .raise_target(io, self.get_durable_height(), height);
     }
 
     /// Makes the verified `handover` into the epoch of `io` a target of catch-up.
@@ -69,7 +72,7 @@ mod tests {
     use std::time::Duration;
 
     use morrow_crypto::Model;
-    use morrow_types::{Genesis, Height, Parameters, Restored, ValidatorIndex};
+    use morrow_types::{Genesis, Parameters, Restored, ValidatorIndex};
 
     use super::*;
     use crate::io::Now;

@@ -5,14 +5,12 @@
 //! quorum of stored votes has made it durable.
 
 mod block_sync;
-mod branch;
 mod catch_up;
 mod handover;
 mod jobs;
 mod sequencer;
 
 mod state;
-mod survey;
 
 pub(crate) use self::block_sync::{MAX_PENDING_BLOCKS, MAX_STORED_VOTE_LEAD};
 pub(crate) use self::catch_up::DownloadLag;

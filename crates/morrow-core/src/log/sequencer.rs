@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    BatchId, BlockBody, BranchPosition, ClockState, Finality, HashedBatch, Height, LogHeader,
-    Network, ValidatorIndex, View, hash_lane_indexes,
+    BatchId, BlockBody, ClockState, Finality, HashedBatch, Height, LogHeader, Network,
+    ValidatorIndex, View, hash_lane_indexes,
 };
 
 use crate::body::{BodyInput, BodyOutput, DuplicateWindow, Placement};
@@ -28,9 +28,8 @@ pub(crate) struct Expansion {
 #[derive(Clone)]
 pub(super) struct Tip {
     pub height: Height,
-    /// The view that the next proposal names as its parent's. A recovery raises it.
+    /// The view that the next proposal names as its parent's.
     pub view: View,
-    header_view: View,
     pub proposal: Digest,
     pub digest: Digest,
     pub timestamp_ms: u64,
@@ -43,7 +42,6 @@ impl Tip {
         Self {
             height: Height(0),
             view: View(0),
-            header_view: View(0),
             proposal: network.id,
             digest: network.id,
             timestamp_ms: 0,
@@ -56,21 +54,11 @@ impl Tip {
         Self {
             height: header.height,
             view: header.view,
-            header_view: header.view,
             proposal: header.proposal,
             digest: header.compute_digest(),
             timestamp_ms: header.timestamp_ms,
             clock: ClockState::decode(network, lane_indexes),
             next_sequence: header.get_next_sequence(),
-        }
-    }
-
-    pub fn to_position(&self) -> BranchPosition {
-        BranchPosition {
-            height: self.height,
-            view: self.view,
-            timestamp_ms: self.timestamp_ms,
-            recoveries: self.clock.recoveries.clone(),
         }
     }
 }
@@ -110,10 +98,6 @@ impl SequenceTask {
         let (proposal, previous_ms) = (&self.finality.proposal, self.previous.timestamp_ms);
         let count_keys = |created_ms| self.window.count_keys(created_ms);
         let timestamp_ms = clock.advance(network, previous_ms, proposal, count_keys);
-        if (proposal.parent_view).has_recovery_since(self.previous.header_view) {
-            (clock.recoveries).add_recovery(self.previous.height, &proposal.compute_digest());
-        }
-
         let input = BodyInput {
             version: proposal.version,
             timestamp_ms,

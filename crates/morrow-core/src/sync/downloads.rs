@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use morrow_crypto::Digest;
 use morrow_types::{
-    BlockBody, BlockChunk, CertifiedHeader, ClockState, DurableBlock, Height, Message, Network,
-    Offense, ValidatorIndex,
+    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, Message, Network, Offense,
+    ValidatorIndex,
 };
 
 use super::download::{Download, Failure, MAX_PARTIAL_COPIES, Step, Timeouts};
 use super::download_limit::DownloadLimit;
-use super::header_filter::HeaderFilter;
 use super::jobs::{start_body_check, start_header_check};
 
 use crate::fetch::{Sources, list_reachable_peers};
@@ -31,24 +31,38 @@ const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Downloads {
     downloads: BTreeMap<Height, Download>,
-    network: Network,
+
     sources: Sources,
     limit: DownloadLimit,
     /// The block that starts the current epoch, which needs no peer.
     pub(crate) handover: Option<Arc<DurableBlock>>,
-    pub(crate) filter: HeaderFilter,
+    /// The digests that the hash chain requires next to the gaps in the log.
+    pub(crate) required_digests: BTreeMap<Height, Digest>,
+}
+
+fn is_unlinked(required_digests: &BTreeMap<Height, Digest>, block: &CertifiedHeader) -> bool {
+    let digest = required_digests.get(&block.header.height);
+    digest.is_some_and(|digest| *digest != block.header.compute_digest())
 }
 
 impl Downloads {
     pub(crate) fn new(network: &Network) -> Self {
         Self {
             downloads: BTreeMap::new(),
-            network: *network,
+
             sources: Sources::for_blocks(network),
             limit: DownloadLimit::default(),
             handover: None,
-            filter: HeaderFilter::default(),
+            required_digests: BTreeMap::new(),
         }
+    }
+
+    /// Forgets all downloads and what is known about peers, whose indexes `network` changes.
+    pub(crate) fn enter_epoch(&mut self, network: &Network) {
+        *self = Self {
+            required_digests: std::mem::take(&mut self.required_digests),
+            ..Self::new(network)
+        };
     }
 
     pub(crate) fn has_above(&self, height: Height) -> bool {
@@ -85,27 +99,11 @@ impl Downloads {
         self.downloads.get(&height)?.verified
     }
 
-    /// Restores evicted recoveries if the block that lists them has arrived.
-    fn restore_recoveries(&mut self) {
-        let recoveries = &mut self.filter.recoveries;
-        if let Some(height) = recoveries.find_first_listed_height()
-            && let Some(block) = self.downloads.get(&height).and_then(|it| it.block.as_ref())
-        {
-            recoveries.restore_evicted(
-                &ClockState::decode(&self.network, &block.lane_indexes).recoveries,
-            );
-        }
-    }
-
-    /// Restarts the downloads whose header the filter has rejected since it arrived.
-    fn restart_abandoned(&mut self) {
+    /// Restarts the downloads whose header has turned out not to fit the hash chain.
+    fn restart_unlinked(&mut self) {
         for download in self.downloads.values_mut() {
-            if !download.is_checking()
-                && (download.verified).is_some_and(|block| {
-                    self.filter
-                        .is_abandoned(&self.network, &block.header, &download.lane_indexes)
-                })
-            {
+            let verified = download.verified.filter(|_| !download.is_checking());
+            if verified.is_some_and(|block| is_unlinked(&self.required_digests, &block)) {
                 *download = Download::default();
             }
         }
@@ -116,10 +114,9 @@ impl Downloads {
         &mut self,
         is_next: impl Fn(Height) -> bool,
     ) -> Option<Arc<DurableBlock>> {
-        self.restore_recoveries();
-        self.restart_abandoned();
+        self.restart_unlinked();
         let mut finished = self.downloads.extract_if(.., |height, download| {
-            download.block.is_some() && is_next(*height) && !self.filter.is_unidentified(*height)
+            download.block.is_some() && is_next(*height)
         });
         finished.next()?.1.block
     }
@@ -148,11 +145,6 @@ impl Downloads {
                     .handover
                     .as_ref()
                     .filter(|block| block.certified.header.height == height)
-                    // Otherwise each restart of the download would reset the failures that cause a jump.
-                    .filter(|block| {
-                        let header = &block.certified.header;
-                        !(self.filter).is_abandoned(&self.network, header, &block.lane_indexes)
-                    })
                 {
                     (download.verified, download.block) =
                         (Some(block.certified), Some(Arc::clone(block)));
@@ -162,11 +154,6 @@ impl Downloads {
             self.run_steps(io, height, is_urgent);
             if self.is_attempt_due(io, height, is_urgent) {
                 let refusal_count = self.start_attempts(io, height, is_urgent);
-                if refusal_count.is_some_and(|count| count + 1 >= io.network.quorum)
-                    && self.filter.recoveries.find_first_listed_height() == Some(height)
-                {
-                    self.filter.unavailable_height = Some(height);
-                }
                 refusals.extend(refusal_count.map(|count| (height, count)));
                 self.run_steps(io, height, is_urgent);
             }
@@ -293,10 +280,7 @@ impl Downloads {
             return false;
         };
         let byte_count = chunk.transfers.as_bytes().len();
-        if self
-            .filter
-            .is_abandoned(&self.network, &chunk.certified.header, &chunk.lane_indexes)
-        {
+        if is_unlinked(&self.required_digests, &chunk.certified) {
             download.receive_refusal(from);
         } else if let Some(requested_at) = download.receive_chunk(from, chunk) {
             let elapsed = io.now - requested_at;

@@ -14,7 +14,7 @@ pub(super) fn start_header_check(io: &mut Context, certified: CertifiedHeader) {
         worker.work.certificate_count = 1;
         DownloadOutcome::Header {
             height: certified.header.height,
-            is_valid: certified.verify(worker.network, worker.verifier).is_ok(),
+            is_valid: worker.verify_header(&certified),
         }
     });
 }

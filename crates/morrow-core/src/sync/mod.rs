@@ -3,11 +3,9 @@
 mod download;
 mod download_limit;
 mod downloads;
-mod header_filter;
 mod history;
 mod jobs;
 
 pub(crate) use self::downloads::Downloads;
-pub(crate) use self::header_filter::BranchReport;
 pub(crate) use self::history::History;
 pub(crate) use self::jobs::DownloadOutcome;

@@ -5,8 +5,6 @@ mod inbox;
 mod jobs;
 mod round;
 mod state;
-mod witnesses;
 
 pub(crate) use self::jobs::TallyOutcome;
 pub(crate) use self::state::{Position, Tally};
-pub(crate) use self::witnesses::WitnessFilter;

@@ -9,7 +9,7 @@ use super::state::Validator;
 use crate::consensus::NextEpoch;
 use crate::io::{Context, Input, Now, Output, Ticket};
 use crate::log::Log;
-use crate::voting::VoteFloors;
+use crate::voting::VoteState;
 
 /// The honest validator of one epoch, or an adversary that wraps it. It sees only that epoch's
 /// messages, and peers only by their index. See [`crate::Machine`] for the order of calls.
@@ -69,18 +69,14 @@ impl Validator {
         &self.log
     }
 
-    pub(crate) fn get_log_mut(&mut self) -> &mut Log {
-        &mut self.log
-    }
-
-    pub(crate) fn get_floors(&self) -> VoteFloors {
-        self.consensus.voter.get_floors()
+    pub(crate) fn get_vote_state(&self) -> VoteState {
+        self.consensus.voter.get_state()
     }
 
     /// Also returns the submissions that have no answer.
     pub(crate) fn into_state(self) -> (MemberState, Vec<(Ticket, Transfer)>) {
         let state = MemberState {
-            floors: self.get_floors(),
+            votes: self.get_vote_state(),
             log_counts: self.io.get_log_counts(),
             log: self.log,
         };

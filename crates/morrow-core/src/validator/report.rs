@@ -100,7 +100,7 @@ impl Validator {
             view_duration_ms: get_age_ms(self.pacemaker.get_entered_at()),
             finalized_view: self.consensus.store.get_finalized_view(),
             missing_finalized_view: self.find_missing_finalized_view(),
-            remaining_recovery_count: self.find_remaining_recovery_count(),
+            needs_generation: self.needs_generation(),
             finalized_height: self.log.get_sequenced_height(),
             durable_height: self.log.get_durable_height(),
             durable_age_ms: self.log.get_durable_at().map(get_age_ms),

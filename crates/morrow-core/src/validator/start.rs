@@ -8,7 +8,7 @@ use morrow_types::{Batch, Configuration, Evidence, LogRecord, Network, Validator
 use crate::io::{Context, LogCounts, Now};
 use crate::log::Log;
 use crate::pacemaker::delays::get_inactivity_timeout;
-use crate::voting::VoteFloors;
+use crate::voting::VoteState;
 
 /// The settings of one validator in one epoch.
 #[derive(Clone, Copy)]
@@ -31,7 +31,7 @@ impl Config {
 /// The state that outlives epochs. It is restored once per run, and moves from machine to machine.
 pub(crate) struct MemberState {
     pub log: Log,
-    pub floors: VoteFloors,
+    pub votes: VoteState,
     pub log_counts: [LogCounts; 2],
 }
 

@@ -10,7 +10,7 @@ use morrow_core::{
     ManagerSetup, MemberInput, MemberOutput, Now, Output, Refusal, Sender, Status, Ticket, Timing,
     Validator, elect_committee,
 };
-use morrow_crypto::{GroupVerifier, KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
+use morrow_crypto::{KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
 use morrow_storage::{MemoryDisk, Opened, Options, Resolution};
 use morrow_types::*;
 
@@ -46,10 +46,6 @@ pub struct Node {
     pub log_sync_time: Duration,
     /// The error of the wall clock.
     pub clock_error_ms: i64,
-    /// Whether the next start has `--accept-lost-votes`.
-    pub accepts_lost_votes: bool,
-    /// The `--discard-above-height` of the next start.
-    pub discard_height: Option<Height>,
     pub has_erased_keys: Arc<AtomicBool>,
 }
 
@@ -81,8 +77,9 @@ pub struct Cluster {
     pub expected_configuration: Option<Arc<Configuration>>,
     /// What the keyrings hold. Jobs run with `verifier`, which a test may replace.
     genesis_verifier: Arc<KeySet<Model>>,
-    log_verifier: LogVerifier,
+
     pub verifier: KeySet<Model>,
+    log_verifier: LogVerifier,
     pub nodes: Vec<Node>,
     /// Every message that a validator emitted, before the filter. A broadcast has no recipient.
     pub sent: Vec<(usize, Option<usize>, Message)>,
@@ -138,8 +135,6 @@ impl Cluster {
                 is_data_held: false,
                 log_sync_time: Duration::ZERO,
                 clock_error_ms: 0,
-                accepts_lost_votes: false,
-                discard_height: None,
                 has_erased_keys: Arc::default(),
             }
         };
@@ -150,11 +145,8 @@ impl Cluster {
             genesis: Arc::new(Configuration::from_genesis(&genesis)),
             genesis_verifier: Arc::new(create_verifier()),
             verifier: create_verifier(),
-            log_verifier: LogVerifier::with_key_loader(
-                genesis.to_trust_table().unwrap(),
-                Arc::new(|key| Ok(Arc::new(GroupVerifier::<Model>::for_curve(key)?))),
-            )
-            .unwrap(),
+            log_verifier: LogVerifier::for_curve::<Model>(genesis.to_trust_table().unwrap())
+                .unwrap(),
             nodes: (0..count).map(create_node).collect(),
             sent: Vec::new(),
             answers: BTreeMap::new(),
@@ -199,13 +191,13 @@ impl Cluster {
             self.storage_options,
         )
         .unwrap();
-        let (timing, accepts_lost_votes) = (self.timing, node.accepts_lost_votes);
-        let discard_height = node.discard_height;
+        let timing = self.timing;
         let setup = ManagerSetup {
             network: self.network,
             log_verifier: Arc::new(self.log_verifier.clone()),
             member: to_member(index),
             seed,
+            generation: None,
             recover: false,
             min_epoch: 0,
             retention_ms: self.storage_options.retention_ms,
@@ -219,14 +211,7 @@ impl Cluster {
             }),
             create_machine: Box::new(move |start| {
                 let limits = LaneLimits::new(&start.config.network);
-                let mut validator = Validator::with_rules(start, timing, limits);
-                if accepts_lost_votes {
-                    validator.accept_lost_votes();
-                }
-                if let Some(height) = discard_height {
-                    validator.discard_blocks_above(height);
-                }
-                Box::new(validator)
+                Box::new(Validator::with_rules(start, timing, limits))
             }),
             rules: BoundaryRules::default(),
         };

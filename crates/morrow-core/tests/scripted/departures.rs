@@ -10,7 +10,7 @@ use morrow_types::*;
 
 use crate::cluster::Cluster;
 
-/// Returns a certified handover that removes member 0, on a branch without a recovery.
+/// Returns a certified handover that removes member 0.
 fn create_removal(cluster: &mut Cluster) -> Handover {
     let transfer = cluster.create_transfer();
     let ticket = cluster.submit(1, &transfer);
@@ -48,74 +48,17 @@ fn send_notice(cluster: &mut Cluster, from: usize, handover: &Handover) -> u64 {
 }
 
 #[test]
-fn member_leaves_after_notices_from_more_than_2f_members() {
+fn member_leaves_after_one_certified_notice() {
     let mut cluster = Cluster::new(4, Parameters::default());
     start_validators(&mut cluster);
     let removal = create_removal(&mut cluster);
     cluster.expected_configuration = Some(removal.configuration.clone());
-    let epochs = [3, 3, 2, 1].map(|from| send_notice(&mut cluster, from, &removal));
-    assert_eq!(epochs, [0, 0, 0, 1]);
-}
-
-#[test]
-fn notices_of_an_abandoned_branch_do_not_remove_a_member() {
-    let mut cluster = Cluster::new(4, Parameters::default());
-    start_validators(&mut cluster);
-    (0..4).for_each(|index| cluster.cut_power(index));
-    cluster.run_for(100);
-    for node in &mut cluster.nodes {
-        VoteLog::mark_lost(node.disk.clone()).unwrap();
-        node.accepts_lost_votes = true;
-    }
-    start_validators(&mut cluster);
-    let removal = create_removal(&mut cluster);
-    let epochs = [3, 2].map(|from| send_notice(&mut cluster, from, &removal));
-    assert_eq!(epochs, [0, 0]);
-    // More than 2f notices show that the abandoned branch is the member's own.
-    cluster.expected_configuration = Some(removal.configuration.clone());
-    assert_eq!(send_notice(&mut cluster, 1, &removal), 1);
-}
-
-/// Returns a removal of member 0 that a recovery has abandoned while that member was cut off.
-fn abandon_removal() -> (Cluster, Handover) {
-    let mut cluster = Cluster::new(4, Parameters::default());
-    start_validators(&mut cluster);
-    let removal = create_removal(&mut cluster);
-    (0..4).for_each(|index| cluster.cut_power(index));
-    cluster.run_for(100);
-    for index in 1..4 {
-        VoteLog::mark_lost(cluster.nodes[index].disk.clone()).unwrap();
-        cluster.nodes[index].accepts_lost_votes = true;
-    }
-    cluster.set_filter(|from, to, _| from != 0 && to != 0);
-    start_validators(&mut cluster);
-    assert!(
-        cluster
-            .get_status(1)
-            .view
-            .has_recovery_since(cluster.get_status(0).view)
-    );
-    cluster.expected_configuration = Some(removal.configuration.clone());
-    (cluster, removal)
-}
-
-/// The handover lists no member under its known id, so nobody else is certain to answer.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_isolated_validator_ignores_an_abandoned_epoch_of_other_members() {
-    let (mut cluster, removal) = abandon_removal();
-    offer_handover(&mut cluster, &removal);
-    cluster.run_for(30_000);
-    assert!(!cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
-    assert!(!(cluster.sent.iter()).any(|it| matches!(it, (0, _, Message::GetBlock { .. }))));
-    assert_eq!(cluster.get_status(0).epoch, 0, "known issue");
-}
-
-#[test]
-fn member_that_missed_a_recovery_ignores_its_abandoned_removal() {
-    let (mut cluster, removal) = abandon_removal();
-    let epochs = [3, 2].map(|from| send_notice(&mut cluster, from, &removal));
-    assert_eq!(epochs, [0, 0]);
+    let mut forged = removal.clone();
+    forged.certified.header.timestamp_ms += 1;
+    assert_eq!(send_notice(&mut cluster, 3, &forged), 0);
+    // Each peer causes only one verification.
+    assert_eq!(send_notice(&mut cluster, 3, &removal), 0);
+    assert_eq!(send_notice(&mut cluster, 2, &removal), 1);
 }
 
 /// Member 0 gets `message` of epoch 1 from `from`.
@@ -183,9 +126,8 @@ fn isolated_member_erases_its_share_only_once_a_quorum_is_in_the_next_epoch() {
     assert!(cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed));
 }
 
-/// More than f clean copies resume by themselves only if every recovering validator is one.
 #[test]
-fn validator_that_abstains_at_a_handover_still_answers_as_a_clean_copy() {
+fn validator_that_abstains_at_a_handover_recovers_again_in_the_next_epoch() {
     let mut cluster = Cluster::new(4, Parameters::default());
     let handover = isolate_before_handover(&mut cluster);
     cluster.heal();
@@ -198,66 +140,15 @@ fn validator_that_abstains_at_a_handover_still_answers_as_a_clean_copy() {
     for nonce in [[1; 16], [2; 16]] {
         assert_eq!(cluster.get_status(0).epoch, 1);
         send_from_next_epoch(&mut cluster, 3, Message::RestartQuery { nonce });
-        let flags = cluster.sent.iter().find_map(|sent| match sent {
+        let is_recovering = cluster.sent.iter().find_map(|sent| match sent {
             (0, _, Message::RestartAnswer(answer)) if answer.nonce == nonce => {
-                Some((answer.is_recovering, answer.has_copied_log))
+                Some(answer.is_recovering)
             }
             _ => None,
         });
-        assert_eq!(flags, Some((true, true)));
+        assert_eq!(is_recovering, Some(true));
         cluster.cut_power(0);
         cluster.start(0);
-    }
-}
-
-#[test]
-fn starting_member_takes_a_handover_only_once_it_reaches_enough_of_its_members() {
-    let mut cluster = Cluster::new(4, Parameters::default());
-    let handover = isolate_before_handover(&mut cluster);
-    cluster.cut_power(0);
-    cluster.start(0);
-    for (index, expected_epoch) in [(3, 0), (2, 1)] {
-        let heartbeat = Message::Heartbeat(Progress::default());
-        send_from_next_epoch(&mut cluster, index, heartbeat);
-        cluster.run_for(10_000);
-        offer_handover(&mut cluster, &handover);
-        assert_eq!(cluster.get_status(0).epoch, expected_epoch);
-    }
-}
-
-#[test]
-fn restored_epoch_erases_no_share_while_peers_are_in_another_one_of_its_number() {
-    for is_abandoned in [false, true] {
-        let mut cluster = Cluster::new(4, Parameters::default());
-        let handover = isolate_before_handover(&mut cluster);
-        offer_handover(&mut cluster, &handover);
-        cluster.cut_power(0);
-        cluster.start(0);
-        // A certificate can overtake its sender's header, and then ends the survey.
-        let mut header = handover.certified.header;
-        header.height = header.height.plus(1);
-        for from in [2, 3] {
-            let message = Message::Certificate(cluster.certify(header.to_subject()));
-            send_from_next_epoch(&mut cluster, from, message);
-            send_from_next_epoch(&mut cluster, from, Message::Heartbeat(Progress::default()));
-        }
-        header.timestamp_ms -= u64::from(is_abandoned);
-        let certificate = cluster.certify(header.to_subject()).signature.vote;
-        let block = Checkpoint {
-            certified: CertifiedHeader {
-                header,
-                certificate,
-            },
-            lane_indexes: handover.lane_indexes,
-        };
-        send_from_next_epoch(&mut cluster, 2, Message::DurableHeader(Arc::new(block)));
-        let digest = handover.configuration.compute_digest();
-        for from in [2, 3] {
-            send_from_next_epoch(&mut cluster, from, create_status(Some(digest)));
-        }
-        cluster.run_for(30_000);
-        let has_erased_keys = cluster.nodes[0].has_erased_keys.load(Ordering::Relaxed);
-        assert_eq!(has_erased_keys, !is_abandoned);
     }
 }
 

@@ -153,7 +153,6 @@ fn million_early_messages_from_49_peers_are_capped_and_honest_early_votes_count(
     // Validator 0 votes only after the restart protocol.
     for from in 1..HOSTILE.start {
         let answer = RestartAnswer {
-            has_copied_log: false,
             nonce: find_restart_nonce(&cluster),
             is_recovering: false,
             certificate: None,

@@ -108,13 +108,6 @@ fn recovery_of_more_than_f_validators_waits_for_the_operator() {
         }
     );
 
-    let height = cluster.get_status(2).durable_height;
-    for index in 0..2 {
-        cluster.nodes[index].accepts_lost_votes = true;
-        cluster.cut_power(index);
-        cluster.start(index);
-    }
-    cluster.run_until(|cluster| cluster.get_status(0).durable_height > height.plus(2));
-    let retry = cluster.submit(0, &transfer);
-    assert_eq!(cluster.wait_for_receipt(retry), receipt);
+    assert!((0..4).all(|index| cluster.get_status(index).needs_generation));
+    assert_eq!(cluster.read_log(0), [receipt.transfer]);
 }

@@ -63,7 +63,6 @@ pub fn spawn_vote_log(
             log.compact()
         };
         commit_groups(&mut log, &records, &sync_seconds, commit, report)
-            .and_then(|()| log.close())
             .context("cannot write the vote log")
     })?;
     Ok((writer, thread))

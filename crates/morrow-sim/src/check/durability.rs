@@ -26,7 +26,7 @@ impl SyncedRecords {
         let vote_floor = restored
             .log
             .iter()
-            .rfind(|record| matches!(record, LogRecord::VoteFloor(_) | LogRecord::CopiedLog));
+            .rfind(|record| matches!(record, LogRecord::VoteFloor(_)));
         let has_lost_votes = !matches!(vote_floor, Some(LogRecord::VoteFloor(Some(_))));
         let restored = Restored {
             log: restored.log.clone(),
@@ -54,8 +54,11 @@ impl SyncedRecords {
             LogRecord::VoteFloor(floor) => {
                 (self.has_vote_floor, self.has_lost_votes) = (true, floor.is_none())
             }
-            LogRecord::CopiedLog => (self.has_vote_floor, self.has_lost_votes) = (true, true),
-            LogRecord::Vote(_) | LogRecord::Recovery => {}
+            LogRecord::Vote(_)
+            | LogRecord::LegacyRecovery
+            | LogRecord::LegacyCopiedLog
+            | LogRecord::Generation(_)
+            | LogRecord::GenerationEnd(_) => {}
         }
     }
 

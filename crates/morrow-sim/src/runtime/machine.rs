@@ -29,6 +29,7 @@ impl World<'_, '_> {
             log_verifier: Arc::new(log_verifier),
             member: MemberId::from_address(state.validator),
             seed: derive_seed(scenario.seed, "validator", start),
+            generation: None,
             recover: state.recover,
             min_epoch: 0,
             retention_ms: scenario.protocol.retention_ms,

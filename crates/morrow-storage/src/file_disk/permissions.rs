@@ -6,7 +6,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// The names of the files that storage writes, without their numbers.
-const STORAGE_NAMES: [&str; 14] = [
+const STORAGE_NAMES: [&str; 15] = [
+    "abandoned---.archive",
     "batch-loss",
     "data-.log",
     "epochs.log",

@@ -259,12 +259,6 @@ fn copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not() {
         let (disk, network) = (open_directory(name), create_network());
         morrow_storage::open(disk, &network, VALIDATOR, Options::default()).unwrap()
     };
-    let is_closed_copy = |name| {
-        open_store(name)
-            .restored
-            .log
-            .contains(&LogRecord::CopiedLog)
-    };
     let get_creation_time = |name| fs::metadata(get_path(name)).unwrap().created().ok();
     let copy_log = |from, to| {
         drop(open_directory(to));
@@ -281,9 +275,7 @@ fn copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not() {
     vote_log.append(&create_view_records(1)[2]).unwrap();
     vote_log.sync().unwrap();
     copy_log("host", "backup");
-    vote_log.close().unwrap();
     drop(vote_log);
-    copy_log("host", "closed");
     fs::rename(root.path().join("host"), root.path().join("moved")).unwrap();
     for _ in 0..2 {
         assert!(has_vote_floor(&open_store("moved").restored.log));
@@ -291,59 +283,6 @@ fn copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not() {
         assert_eq!(
             has_vote_floor(&open_store("backup").restored.log),
             !is_detectable
-        );
-        assert_eq!(
-            has_vote_floor(&open_store("closed").restored.log),
-            !is_detectable
-        );
-        assert_eq!(
-            ["moved", "backup", "closed"].map(is_closed_copy),
-            [false, false, is_detectable]
-        );
-    }
-    morrow_storage::VoteLog::mark_lost(open_directory("closed")).unwrap();
-    assert!(!is_closed_copy("closed"));
-}
-
-#[test]
-fn start_keeps_a_clean_stop_until_its_first_record() {
-    for (is_closed, has_new_record) in [(true, false), (true, true), (false, false)] {
-        let root = tempfile::tempdir().unwrap();
-        let (path, copy_path) = (root.path().join(NAME), root.path().join("copy"));
-        let (open_directory, network) = (|| FileDisk::open(root.path()).unwrap(), create_network());
-        let open_store =
-            || morrow_storage::open(open_directory(), &network, VALIDATOR, Options::default());
-        let write_vote = |view| {
-            let mut vote_log = open_store().unwrap().vote_log;
-            vote_log.append(&create_view_records(view)[2]).unwrap();
-            vote_log.sync().unwrap();
-            vote_log
-        };
-        morrow_storage::initialize(open_directory(), &network, VALIDATOR).unwrap();
-        let mut vote_log = write_vote(1);
-        if is_closed {
-            vote_log.close().unwrap();
-        }
-        drop(vote_log);
-        (0..2).for_each(|_| drop(open_store().unwrap()));
-        if has_new_record {
-            write_vote(2);
-        }
-
-        let Ok(creation_time) = fs::metadata(&path).unwrap().created() else {
-            return;
-        };
-        // File times have the resolution of a kernel tick.
-        while fs::metadata(&path).unwrap().created().unwrap() == creation_time {
-            fs::copy(&path, &copy_path).unwrap();
-            fs::rename(&copy_path, &path).unwrap();
-        }
-        let log = open_store().unwrap().restored.log;
-        assert!(!has_vote_floor(&log));
-        assert_eq!(
-            log.contains(&LogRecord::CopiedLog),
-            is_closed && !has_new_record,
-            "is_closed={is_closed} has_new_record={has_new_record}"
         );
     }
 }

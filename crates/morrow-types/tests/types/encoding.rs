@@ -59,7 +59,6 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
             shares: fixture.sign_vote(0, subject).shares,
         },
         Message::RestartAnswer(Arc::new(RestartAnswer {
-            has_copied_log: false,
             nonce: [1; 16],
             is_recovering: true,
             certificate: Some(Arc::new(fixture.certify(subject))),

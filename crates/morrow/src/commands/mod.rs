@@ -17,6 +17,7 @@ pub mod observe;
 pub mod receipt;
 pub mod reconcile;
 pub mod reconfigure;
+pub mod recover;
 #[cfg(feature = "simulation")]
 pub mod sim;
 pub mod status;

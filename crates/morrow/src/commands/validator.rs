@@ -1,7 +1,6 @@
 //! `morrow validator`.
 
 use morrow_core::{ManagerSetup, Validator};
-use morrow_types::Height;
 
 use crate::network::process::NodeArguments;
 use crate::output::print_line;
@@ -16,17 +15,10 @@ pub struct Arguments {
     node: NodeArguments,
     /// Distrust the vote log. Required once after the data directory was restored from a backup
     ///
-    /// A restart does not undo it. The network stops if more than f validators are recovering at once.
+    /// A restart does not undo it. If more than f validators are recovering at once, the network
+    /// stops until `morrow recover` starts a new generation.
     #[arg(long)]
     recover: bool,
-    /// Vote although state was lost. Only for when more than f validators have lost state, since
-    /// contradicting a forgotten vote can fork the log; see docs/operations.md
-    #[arg(long)]
-    accept_lost_votes: bool,
-    /// Like --accept-lost-votes, and also give up the finalized blocks above HEIGHT, which may have
-    /// receipts. It applies only while HEIGHT is the durable height and no peer supplies the next block
-    #[arg(long, value_name = "HEIGHT")]
-    discard_above_height: Option<u64>,
     /// Vote in no earlier epoch. Pass the network's epoch if this validator has missed a change
     ///
     /// Until it learns of the change, its votes could help departed members to fork the log.
@@ -51,22 +43,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             setup.index
         ));
     }
-    let accepts_lost_votes = arguments.accept_lost_votes;
-    let discard_height = arguments.discard_above_height.map(Height);
     arguments.node.run_machine(|setup| {
         Ok(ManagerSetup {
             recover: arguments.recover,
             min_epoch: arguments.min_epoch,
-            ..setup.create_manager_setup(Box::new(move |start| {
-                let mut validator = Validator::new(start);
-                if accepts_lost_votes {
-                    validator.accept_lost_votes();
-                }
-                if let Some(height) = discard_height {
-                    validator.discard_blocks_above(height);
-                }
-                Box::new(validator)
-            }))
+            ..setup.create_manager_setup(Box::new(|start| Box::new(Validator::new(start))))
         })
     })
 }

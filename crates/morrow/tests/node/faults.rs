@@ -99,7 +99,7 @@ async fn wiped_validator_recovers_large_blocks_and_votes_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn more_than_f_lost_validators_wait_until_the_operator_accepts_the_loss() {
+async fn more_than_f_lost_validators_wait_for_a_new_generation() {
     let mut network = TestNetwork::start(&[]);
     let height = get_max_height(&network.submit_transfers(10, 0).await);
     let blocks = network.read_blocks(2, height);
@@ -118,12 +118,10 @@ async fn more_than_f_lost_validators_wait_until_the_operator_accepts_the_loss() 
             get_height(index) >= get_height(2).max(get_height(3))
         });
     }
-    for index in 0..2 {
+    for index in 0..4 {
         network.stop_validator(index, Signal::TERM);
-        let mut command = network.create_validator_command(index);
-        command.arg("--accept-lost-votes");
-        network.spawn(index, command);
     }
+    network.start_new_generation();
     network.submit_transfers(10, 0).await;
     for index in 0..2 {
         network.stop_validator(index, Signal::TERM);

@@ -5,7 +5,6 @@ mod api_limits;
 #[cfg(feature = "simulation")]
 mod attacks;
 mod bad_input;
-mod branches;
 mod client_connections;
 mod client_support;
 mod clocks;
@@ -19,6 +18,7 @@ mod epochs;
 mod explain;
 mod faults;
 mod gateway;
+mod generations;
 mod largest_block;
 #[cfg(feature = "simulation")]
 mod leadership;

@@ -10,17 +10,21 @@ use crate::support::{TestNetwork, VALIDATOR_COUNT, wait_until};
 
 const LAST_HEIGHT: u64 = 53;
 
-/// Extracts the fixture, and moves it to reserved ports.
 pub fn extract_network() -> TestNetwork {
+    extract_fixture("network-v1")
+}
+
+/// Extracts the network of the fixture `name`, and moves it to reserved ports.
+pub fn extract_fixture(name: &str) -> TestNetwork {
     let network = TestNetwork::initialize(&[]);
     let load_config = |index| Config::load(&network.get_path(index, "config.toml")).unwrap();
     let configs: Vec<_> = (0..VALIDATOR_COUNT).map(load_config).collect();
-    let path = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/fixtures/network-v1/network.tar.gz"
+    let path = format!(
+        "{}/tests/fixtures/{name}/network.tar.gz",
+        env!("CARGO_MANIFEST_DIR")
     );
     let mut command = Command::new("tar");
-    command.args(["--exclude", "nodes.json", "--no-same-owner", "-xzf", path]);
+    command.args(["--exclude", "nodes.json", "--no-same-owner", "-xzf", &path]);
     assert!(
         command
             .current_dir(&network.directory)

@@ -67,10 +67,7 @@ impl DepartureNotices {
         Ok(stream.shutdown().await?)
     }
 
-    /// Asks `peer` for a notice, and leaves the network once more than 2f members have sent one.
-    ///
-    /// The certificate proves the removal. One honest sender on the current branch shows that it is not
-    /// abandoned, and that a later block is durable.
+    /// Asks `peer` for a notice, and leaves the network if its certificate proves the removal.
     pub async fn request_notice(&self, peer: MemberId, address: &str) -> Result<()> {
         let Setup {
             keyring,

@@ -7,7 +7,6 @@ mod finish;
 mod join;
 mod propose;
 mod ready;
-mod recover;
 mod rehearse;
 mod seal;
 mod skip;
@@ -19,6 +18,7 @@ use anyhow::Result;
 use morrow_ceremony::reconfigure::RunningNetwork;
 use morrow_types::MemberId;
 
+pub(super) use self::admin_key::SignerArguments;
 use crate::client::connection::ConnectionArguments;
 
 /// Change the members, keys or parameters of a running network
@@ -45,7 +45,6 @@ enum Command {
     Skip(skip::Arguments),
     Submit(submit::Arguments),
     Seal(seal::Arguments),
-    Recover(recover::Arguments),
     Rehearse(rehearse::Arguments),
 }
 
@@ -62,7 +61,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Skip(arguments) => skip::run(arguments),
         Command::Submit(arguments) => submit::run(arguments),
         Command::Seal(arguments) => seal::run(arguments),
-        Command::Recover(arguments) => recover::run(arguments),
         Command::Rehearse(arguments) => rehearse::run(arguments),
     }
 }

@@ -94,12 +94,7 @@ pub fn restore_backups(network: &mut TestNetwork) {
     network.run_script(
         "for path in validator-*; do rm -r $path/data; mv $path/backup $path/data; done",
     );
-    for index in 0..VALIDATOR_COUNT {
-        let mut command = network.create_validator_command(index);
-        command.arg("--accept-lost-votes");
-        network.spawn(index, command);
-    }
-    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_ready(index));
+    network.start_new_generation();
 }
 
 #[test]

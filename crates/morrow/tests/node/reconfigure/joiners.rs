@@ -155,7 +155,7 @@ fn joiner_keeps_its_current_share_in_an_abandoned_epoch_with_a_pending_change() 
     }
     network.terminate_validators(0..4);
     network.run_script("for id in 0 1 2 3; do mv validator-$id/data backup-$id; done");
-    network.resume_with_lost_votes();
+    network.start_new_generation();
 
     // The new card keeps the identity key of the abandoned share.
     approve_joiner(&network, "current");

@@ -230,15 +230,13 @@ fn signals_are_handled_while_keys_are_unsealed() {
 }
 
 #[test]
-fn seal_and_recover_fail_if_one_of_two_shares_does_not_load() {
+fn seal_fails_if_one_of_two_shares_does_not_load() {
     let mut network = start_sealed_network("test ! -e fail-$MORROW_KEY_LABEL");
     network.read_output("reconfigure rehearse --directory . --no-submit");
     network.stop_validator(0, Signal::TERM);
     network.run_script("sed -i '1s/share-1-.*/share-1/' validator-0/epochs/*/validator.key");
     network.write_file("fail-share-1", "");
     network.assert_member_failure(0, "seal", "destroy no wrapping key");
-    let recover = "recover --channel recovery --discard-above-height 1";
-    network.assert_member_failure(0, recover, "--share must name");
     network.run_script("rm fail-share-1");
     network.run_members(0..1, "seal");
 }

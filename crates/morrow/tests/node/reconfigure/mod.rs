@@ -33,16 +33,6 @@ impl TestNetwork {
         }
     }
 
-    /// Starts the founders with `--accept-lost-votes`, and waits until all are ready.
-    fn resume_with_lost_votes(&mut self) {
-        for id in 0..4 {
-            let mut command = self.create_validator_command(id);
-            command.arg("--accept-lost-votes");
-            self.spawn(id, command);
-        }
-        (0..4).for_each(|id| self.wait_until_ready(id));
-    }
-
     /// Runs `reconfigure LINE` for each member, with its id for `{id}`. Returns the last output.
     pub fn run_members(&self, ids: Range<usize>, line: &str) -> String {
         let run_member = |id: usize| {
@@ -152,7 +142,7 @@ impl TestNetwork {
     }
 
     #[track_caller]
-    fn wait_until_only_current_secrets_remain(&self, id: usize) {
+    pub fn wait_until_only_current_secrets_remain(&self, id: usize) {
         wait_until("one share and its card remain", || {
             self.list_secret_files(id) == "card.key\nvalidator.key\n"
         });

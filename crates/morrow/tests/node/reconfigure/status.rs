@@ -145,7 +145,7 @@ fn step_beside_an_abandoned_epoch_names_the_data_directory() {
     network.change_parameters("abandoned");
     network.terminate_validators(0..4);
     network.run_script("mv validator-3/data backup; rm -r validator-[012]/data");
-    network.resume_with_lost_votes();
+    network.start_new_generation();
     network.approve_refresh("live");
     network.terminate_validators(3..4);
     network.run_script("rm -r validator-3/data; mv backup validator-3/data");

@@ -1,0 +1,117 @@
+//! The untrusted directory through which members exchange the files of one recovery:
+//!
+//! ```text
+//! report-MEMBER.json                  from `prepare`
+//! generation.json                     from `propose`
+//! admin-generation-approval-*.sig     from `approve`, by member and generation id
+//! ```
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use morrow_recovery::{ProposalOptions, Report, propose_generation};
+use morrow_types::{Generation, Genesis, LogVerifier, MAX_MEMBER_IDS, MemberId, SignedGeneration};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::files::{format_json, read_untrusted_file, replace_file, strip_byte_order_mark};
+use crate::reconfigure::SignatureSet;
+
+const GENERATION_FILE_NAME: &str = "generation.json";
+/// A file for the largest network, after the most key changes, has less than half of this.
+const MAX_FILE_BYTES: usize = 16 << 20;
+
+/// The files of one recovery.
+pub struct RecoveryChannel(PathBuf);
+
+pub(super) fn read_unix_ms() -> Result<u64> {
+    Ok(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64)
+}
+
+fn format_report_name(member: MemberId) -> String {
+    format!("report-{member}.json")
+}
+
+impl RecoveryChannel {
+    /// Returns the channel in `directory`, which the first write creates.
+    pub fn new(directory: &Path) -> Self {
+        Self(directory.to_owned())
+    }
+
+    /// Builds the next generation of `genesis` from the reports, and replaces any earlier proposal.
+    pub fn propose_generation(
+        &self,
+        genesis: &Genesis,
+        verifier: &LogVerifier,
+        options: &ProposalOptions,
+    ) -> Result<Generation> {
+        let (reports, now_ms) = (self.read_reports(), read_unix_ms()?);
+        let generation = propose_generation(genesis, verifier, &reports, options, now_ms)?;
+        self.write_file(GENERATION_FILE_NAME, &generation)?;
+        Ok(generation)
+    }
+
+    /// Returns the proposed generation, unverified.
+    pub fn read_generation(&self) -> Result<Generation> {
+        self.read_file(GENERATION_FILE_NAME)
+    }
+
+    /// Returns `genesis` with the approved `generation`, which it may already end with.
+    pub fn extend_genesis(
+        &self,
+        genesis: &Genesis,
+        verifier: &LogVerifier,
+        generation: &Generation,
+    ) -> Result<Genesis> {
+        if genesis.get_latest_generation() == Some(generation) {
+            return Ok(genesis.clone());
+        }
+        let signed = SignedGeneration {
+            approvals: self.get_approvals(generation).read_quorum()?,
+            generation: generation.clone(),
+        };
+        Ok(genesis.with_generation(signed, verifier)?)
+    }
+
+    pub(super) fn get_approvals<'a>(&'a self, generation: &'a Generation) -> SignatureSet<'a> {
+        SignatureSet::for_generation(&self.0, generation)
+    }
+
+    pub(super) fn write_report(&self, report: &Report) -> Result<()> {
+        self.write_file(&format_report_name(report.summary.member), report)
+    }
+
+    /// Anyone can write to the channel, so an invalid file only withholds one report.
+    fn read_reports(&self) -> Vec<Report> {
+        let read_report = |member| {
+            let name = format_report_name(member);
+            let report: Report = self.read_file(&name)?;
+            let actual = report.summary.member;
+            ensure!(actual == member, "{name} is the report of member {actual}");
+            Ok(report)
+        };
+        let members = (0..MAX_MEMBER_IDS as u16).map(MemberId);
+        (members.filter(|member| self.0.join(format_report_name(*member)).exists()))
+            .filter_map(|member| {
+                (read_report(member)
+                    .inspect_err(|error| tracing::warn!("ignored a file: {error:#}")))
+                .ok()
+            })
+            .collect()
+    }
+
+    fn read_file<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let path = self.0.join(name);
+        read_untrusted_file(&path, MAX_FILE_BYTES)
+            .and_then(|bytes| Ok(serde_json::from_slice(strip_byte_order_mark(&bytes))?))
+            .with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn write_file(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        fs::create_dir_all(&self.0)
+            .with_context(|| format!("cannot create {}", self.0.display()))?;
+        replace_file(&self.0, name, format_json(value)?.as_bytes())
+    }
+}

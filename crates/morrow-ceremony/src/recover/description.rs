@@ -1,0 +1,80 @@
+//! What `morrow recover` tells an operator.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use morrow_recovery::RecoveryError;
+use morrow_types::{EpochMember, Generation};
+
+/// The end of the year 9999, after which RFC 3339 has no notation.
+const MAX_TIME_MS: u64 = 253_402_300_799_999;
+
+fn format_time(unix_ms: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_TIME_MS)))
+}
+
+fn describe_member(generation: &Generation, member: &EpochMember) -> String {
+    let state = match generation.find_report(member.id) {
+        None => {
+            "NO REPORT: it may hold later blocks, and counts toward f until blocks resume".into()
+        }
+        Some(report) if report.voted_height > generation.get_kept_height() => format!(
+            "ABANDONS blocks: it has stored height {}, and voted up to {}",
+            report.durable_height, report.voted_height
+        ),
+        Some(report) => format!("height {}", report.durable_height),
+    };
+    format!("  {} {:?}: {state}", member.id, member.name)
+}
+
+/// Returns everything that an admin must read before approving `generation`.
+pub fn describe_generation(generation: &Generation) -> String {
+    let configuration = &generation.configuration;
+    let kept = generation
+        .get_kept_header()
+        .map_or("NO BLOCK".into(), |header| {
+            format!(
+                "height {} of {}, digest {}",
+                header.height,
+                format_time(header.timestamp_ms),
+                header.compute_digest()
+            )
+        });
+    let first_sequence = (generation.get_kept_header()).map_or(1, |it| it.get_next_sequence());
+    let mut lines = vec![
+        format!("Network: {}", generation.network),
+        format!("Ends generation: {}", generation.parent),
+        format!("Keeps the log up to: {kept}"),
+        format!("Withdraws any receipt from sequence number: {first_sequence}"),
+        format!("Resumes at: {}", format_time(generation.min_timestamp_ms)),
+        format!("Group key: {}", configuration.threshold.get_group_key()),
+        format!("Members of epoch {}:", configuration.change.epoch),
+    ];
+    let members = configuration.change.members.iter();
+    lines.extend(members.map(|member| describe_member(generation, member)));
+    lines.push(format!("Id: {}", generation.compute_id()));
+    lines.join("\n")
+}
+
+/// Appends the next step on the command line to a [`RecoveryError`].
+pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
+    let advice = match error.downcast_ref() {
+        Some(RecoveryError::UnknownGeneration(_)) => "install the current genesis file".into(),
+        Some(RecoveryError::NotPrepared | RecoveryError::UnlistedReport) => {
+            "run `morrow recover prepare`, and propose again".into()
+        }
+        Some(RecoveryError::UncertifiedBlocks { voted_height, .. }) => format!(
+            "wait for more reports. Or let every member run `morrow recover prepare --catch-up-to {voted_height}`, run its validator until it has that height, and prepare again"
+        ),
+        Some(RecoveryError::LaterBlocks { voted_height, .. }) => format!(
+            "they may have receipts. Ask for a proposal that keeps them, or give them up with --abandon-up-to {voted_height}"
+        ),
+        Some(RecoveryError::MissingBlocks { .. }) => {
+            "run the validator beside its peers until it has that height, stop it, and repeat this command".into()
+        }
+        Some(RecoveryError::OtherBlock { .. }) => {
+            "move the data directory aside, keep it as evidence, and continue with an empty one".into()
+        }
+        _ => return error,
+    };
+    anyhow::anyhow!("{error:#}; {advice}")
+}

@@ -1,0 +1,116 @@
+//! The steps that need a member's keys and its data directory.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use morrow_crypto::Digest;
+use morrow_recovery::{Consent, StoppedValidator, enter_generation};
+use morrow_storage::{AbandonedBlocks, FileDisk};
+use morrow_types::{Configuration, Generation, Height, LogVerifier, MemberId, MemberReport};
+
+use super::RecoveryChannel;
+use super::channel::read_unix_ms;
+use crate::files::replace_genesis_file;
+use crate::reconfigure::{AdminSigner, KeyStore, SigningOutcome};
+
+/// A member whose validator is stopped. It holds the lock of the data directory.
+pub struct RecoveringMember {
+    store: KeyStore,
+    id: MemberId,
+    disk: Arc<FileDisk>,
+}
+
+impl RecoveringMember {
+    /// Loads the files that the validator's configuration at `config_path` names.
+    pub fn open(config_path: &Path) -> Result<Self> {
+        let store = KeyStore::open(config_path)?;
+        let id = (store.keys.get_member())
+            .with_context(|| format!("{} names no key file", config_path.display()))?;
+        let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);
+        Ok(Self { store, id, disk })
+    }
+
+    /// Returns the member id.
+    pub fn get_id(&self) -> MemberId {
+        self.id
+    }
+
+    /// Iterates over the configurations for which the member holds shares, oldest first.
+    pub fn iter_share_configurations(&self) -> impl Iterator<Item = &Arc<Configuration>> {
+        self.store.keys.shares.iter().map(|it| &it.configuration)
+    }
+
+    /// Ends the member's voting, and writes its report. See [`StoppedValidator::prepare`].
+    pub fn prepare(
+        &self,
+        channel: &RecoveryChannel,
+        catch_up_height: Height,
+    ) -> Result<MemberReport> {
+        let (nonce, now_ms) = (Digest(rand::random()), read_unix_ms()?);
+        let report = (self.open_validator()?).prepare(nonce, now_ms, catch_up_height)?;
+        channel.write_report(&report)?;
+        Ok(report.summary)
+    }
+
+    /// Signs `generation`, whose id the operator has confirmed, unless the member's data refutes it.
+    pub fn approve_generation(
+        &self,
+        channel: &RecoveryChannel,
+        generation: &Generation,
+        abandoned_height: Option<Height>,
+        signer: &AdminSigner,
+    ) -> Result<SigningOutcome> {
+        let consent = self.get_consent(generation, abandoned_height);
+        ensure!(
+            consent.share_configuration.is_some(),
+            "member {} has no share of the generation's key. Restore its key directory, or propose again with --configuration",
+            self.id
+        );
+        (self.open_validator()?).check_proposal(generation, consent, read_unix_ms()?)?;
+        (channel.get_approvals(generation)).add_signature(self.id, signer, Some(&self.store))
+    }
+
+    /// Adds the approved `generation` to the member's genesis file, and moves its data directory to it.
+    pub fn install_generation(
+        &self,
+        channel: &RecoveryChannel,
+        generation: &Generation,
+        abandoned_height: Option<Height>,
+    ) -> Result<Option<AbandonedBlocks>> {
+        let (store, disk) = (&self.store, || Arc::clone(&self.disk));
+        let genesis = channel.extend_genesis(&store.genesis, &store.verifier, generation)?;
+        let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
+        let consent = self.get_consent(generation, abandoned_height);
+        StoppedValidator::accept_generation(disk(), &genesis, &verifier, self.id, consent)?;
+        replace_genesis_file(&store.config.genesis, &genesis)?;
+        Ok(enter_generation(
+            disk(),
+            &genesis,
+            &verifier,
+            self.id.to_address(),
+        )?)
+    }
+
+    fn open_validator(&self) -> Result<StoppedValidator<'_>> {
+        let (store, disk) = (&self.store, Arc::clone(&self.disk));
+        Ok(StoppedValidator::open(
+            disk,
+            &store.genesis,
+            &store.verifier,
+            self.id,
+        )?)
+    }
+
+    fn get_consent(
+        &self,
+        generation: &Generation,
+        abandoned_height: Option<Height>,
+    ) -> Consent<'_> {
+        let share = self.store.keys.find_share(&generation.configuration);
+        Consent {
+            abandoned_height,
+            share_configuration: share.map(|it| &*it.configuration),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! The start of a new generation. `morrow-recovery` has the rules, and `docs/recovery.md` is the manual.
+
+mod channel;
+mod description;
+mod member;
+
+pub use self::channel::RecoveryChannel;
+pub use self::description::{add_advice, describe_generation};
+pub use self::member::RecoveringMember;

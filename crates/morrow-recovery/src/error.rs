@@ -1,0 +1,67 @@
+//! The reasons why a step of a recovery is refused.
+
+use morrow_crypto::Digest;
+use morrow_storage::{ArchiveError, StorageError};
+use morrow_types::{GenerationError, Height};
+
+/// A reason why a step of a recovery is refused. Each interface adds its own advice.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("cannot archive the abandoned blocks: {0}")]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Generation(#[from] GenerationError),
+    #[error("the data directory belongs to generation {0}, so the genesis file is outdated")]
+    UnknownGeneration(Digest),
+    #[error("the genesis file lacks the document of its generation {0}")]
+    MissingDocument(Digest),
+    #[error("{count} members have a valid report, expected at least {quorum}")]
+    TooFewReports { count: usize, quorum: usize },
+    #[error("no valid report ends at height {0}")]
+    UnreportedHeight(Height),
+    #[error("no valid report has the handover into epoch {0}")]
+    UnreportedHandover(u64),
+    #[error(
+        "the reports prove blocks up to height {durable_height}, but have too many votes up to height {voted_height} to exclude receipts there"
+    )]
+    UncertifiedBlocks {
+        durable_height: Height,
+        voted_height: Height,
+    },
+    #[error("the vote log is not prepared for a recovery")]
+    NotPrepared,
+    #[error("the generation does not list this member's current report")]
+    UnlistedReport,
+    #[error(
+        "the generation keeps height {kept_height}, but this validator has stored or voted for blocks up to height {voted_height}"
+    )]
+    LaterBlocks {
+        kept_height: Height,
+        voted_height: Height,
+    },
+    #[error(
+        "the log has forked: this validator has another block at height {kept_height} than the generation keeps"
+    )]
+    OtherBlock { kept_height: Height },
+    #[error("the generation keeps height {kept_height}, but this validator lacks that block")]
+    MissingBlocks { kept_height: Height },
+    #[error("this validator has no block to abandon up to height {0}")]
+    NothingToAbandon(Height),
+    #[error(
+        "the generation's min_timestamp_ms is {value}, expected {min_ms} to {max_ms}; check the clocks"
+    )]
+    ImplausibleTime {
+        value: u64,
+        min_ms: u64,
+        max_ms: u64,
+    },
+    #[error(
+        "the generation's configuration is neither that of the kept block nor that of this member's share"
+    )]
+    UnknownConfiguration,
+    #[error("the generation's kept_segments do not match this validator's blocks")]
+    WrongSegments,
+}

@@ -1,0 +1,146 @@
+//! Builds a generation from the members' reports, of which f may be false.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use morrow_types::{
+    Change, Configuration, GENERATION_FORMAT_VERSION, Generation, Genesis, Handover, Height,
+    KeptSegment, LogVerifier, get_quorum,
+};
+
+use crate::{RecoveryError, Report};
+
+/// The proposer's choices.
+#[derive(Clone, Debug, Default)]
+pub struct ProposalOptions {
+    /// The last block to keep, whatever members have voted for above it. By default it is the latest
+    /// block that a report proves.
+    pub kept_height: Option<Height>,
+    /// Replaces the members, keys and parameters of the kept block.
+    pub configuration: Option<Arc<Configuration>>,
+}
+
+/// Returns the generation that follows the latest one of `genesis`, and starts at `now_ms`.
+pub fn propose_generation(
+    genesis: &Genesis,
+    verifier: &LogVerifier,
+    reports: &[Report],
+    options: &ProposalOptions,
+    now_ms: u64,
+) -> Result<Generation, RecoveryError> {
+    let network = genesis.to_network();
+    let by_member = BTreeMap::from_iter(
+        (reports.iter())
+            .filter(|it| it.generation == network.generation && it.has_valid_proofs(verifier))
+            .map(|it| (it.summary.member, it)),
+    );
+    let reports = Vec::from_iter(by_member.into_values());
+    let kept = choose_kept_report(&reports, options.kept_height)?;
+    let kept_header = kept.and_then(Report::get_last_header);
+    let kept_handover = find_handover(&reports, kept_header.map_or(0, |it| it.view.get_epoch()))?;
+
+    let parent = genesis.get_latest_generation();
+    let headers = reports.iter().filter_map(|it| it.get_last_header());
+    let base = (options.configuration.clone())
+        .unwrap_or_else(|| get_kept_configuration(genesis, kept_handover.as_deref()));
+    // Key files are ordered by epoch, so the new one follows the abandoned ones too.
+    let last_epoch = (headers.clone().map(|it| it.view.get_epoch()))
+        .chain(parent.map(|it| it.configuration.change.epoch))
+        .fold(base.change.epoch, u64::max);
+    let configuration = create_successor(&base, last_epoch + 1);
+    // Approvers would refuse the time of an abandoned block that is far ahead of their clocks.
+    let max_ms = now_ms + network.parameters.clock_skew_ms;
+    let last_timestamp_ms = (headers.map(|it| it.timestamp_ms.min(max_ms)))
+        .chain(kept_header.map(|it| it.timestamp_ms))
+        .chain(parent.map(|it| it.min_timestamp_ms))
+        .fold(now_ms, u64::max);
+
+    let summaries = reports.iter().map(|it| it.summary);
+    let generation = Generation {
+        format_version: GENERATION_FORMAT_VERSION,
+        network: network.id,
+        parent: network.generation,
+        kept: kept.and_then(|it| it.last_block.clone()),
+        min_timestamp_ms: last_timestamp_ms + 1,
+        kept_segments: kept.map_or(Vec::new(), |it| choose_segments(&reports, it)),
+        reports: Vec::from_iter(
+            summaries.filter(|it| configuration.change.find_index(it.member).is_some()),
+        ),
+        kept_handover,
+        configuration: Arc::new(configuration),
+    };
+    let (durable_height, voted_height) = (
+        generation.get_kept_height(),
+        find_quorum_height(&generation)?,
+    );
+    if voted_height > durable_height && options.kept_height.is_none() {
+        return Err(RecoveryError::UncertifiedBlocks {
+            durable_height,
+            voted_height,
+        });
+    }
+    generation.verify_succession(genesis, verifier)?;
+    Ok(generation)
+}
+
+/// Timestamps rise with the height, and also order the ends of a forked log.
+fn choose_kept_report<'a>(
+    reports: &[&'a Report],
+    kept_height: Option<Height>,
+) -> Result<Option<&'a Report>, RecoveryError> {
+    let candidates = (reports.iter())
+        .filter_map(|report| Some((*report, report.get_last_header()?)))
+        .filter(|(_, header)| kept_height.is_none_or(|height| height == header.height));
+    let latest = candidates.max_by_key(|(_, header)| header.timestamp_ms);
+    match (latest, kept_height) {
+        (None, Some(height @ Height(1..))) => Err(RecoveryError::UnreportedHeight(height)),
+        _ => Ok(latest.map(|(report, _)| report)),
+    }
+}
+
+fn find_handover(reports: &[&Report], epoch: u64) -> Result<Option<Arc<Handover>>, RecoveryError> {
+    let mut handovers = reports.iter().filter_map(|it| it.handover.clone());
+    match handovers.find(|it| it.get_epoch() == epoch) {
+        None if epoch > 0 => Err(RecoveryError::UnreportedHandover(epoch)),
+        handover => Ok(handover),
+    }
+}
+
+/// No certificate covers the segments, so the reports that end with the block of `kept` vote on them.
+fn choose_segments(reports: &[&Report], kept: &Report) -> Vec<KeptSegment> {
+    let candidates = (reports.iter())
+        .filter(|it| it.last_block == kept.last_block)
+        .map(|it| &it.segments);
+    let count_votes = |segments: &_| candidates.clone().filter(|it| it == segments).count();
+    (candidates.clone().max_by_key(count_votes).cloned()).unwrap_or_default()
+}
+
+/// Returns the lowest height above which a quorum has cast no stored vote.
+fn find_quorum_height(generation: &Generation) -> Result<Height, RecoveryError> {
+    let mut heights = Vec::from_iter(generation.reports.iter().map(|it| it.voted_height));
+    heights.sort_unstable();
+    let count = heights.len();
+    let quorum = get_quorum(generation.configuration.change.members.len()).max(1);
+    (heights.get(quorum - 1).copied()).ok_or(RecoveryError::TooFewReports { count, quorum })
+}
+
+pub(crate) fn get_kept_configuration(
+    genesis: &Genesis,
+    kept_handover: Option<&Handover>,
+) -> Arc<Configuration> {
+    kept_handover.map_or_else(
+        || Arc::new(Configuration::from_genesis(genesis)),
+        |handover| Arc::clone(&handover.configuration),
+    )
+}
+
+/// Returns the configuration of `epoch` that has the members, keys and parameters of `base`.
+pub(crate) fn create_successor(base: &Configuration, epoch: u64) -> Configuration {
+    Configuration {
+        change: Change {
+            epoch,
+            ..base.create_change()
+        },
+        threshold: base.threshold.clone(),
+    }
+}

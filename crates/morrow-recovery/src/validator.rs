@@ -1,0 +1,241 @@
+//! The steps that a member takes on its own data directory.
+
+use std::sync::Arc;
+
+use morrow_crypto::Digest;
+use morrow_storage::{Disk, Opened, Options};
+use morrow_types::{
+    Configuration, EpochRecord, Generation, GenerationEnd, Genesis, Height, LogRecord, LogVerifier,
+    MemberId, MemberReport, Network,
+};
+
+use crate::proposal::{create_successor, get_kept_configuration};
+use crate::segments::{matches_segments, read_segments};
+use crate::voted_height::find_voted_height;
+use crate::{RecoveryError, Report, enter_generation};
+
+/// What a member accepts beyond a generation that changes and loses nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Consent<'a> {
+    /// The operator gives up the validator's later blocks, which must end at exactly this height.
+    pub abandoned_height: Option<Height>,
+    /// The configuration for which the member got its share of the generation's key.
+    pub share_configuration: Option<&'a Configuration>,
+}
+
+/// The open data directory of a validator that is not running.
+pub struct StoppedValidator<'a> {
+    genesis: &'a Genesis,
+    verifier: &'a LogVerifier,
+    network: Network,
+    member: MemberId,
+    storage: Opened,
+    end: Option<GenerationEnd>,
+}
+
+impl<'a> StoppedValidator<'a> {
+    /// Opens `disk` in the latest generation of `genesis`, whose keys `verifier` has.
+    pub fn open(
+        disk: impl Disk + 'static,
+        genesis: &'a Genesis,
+        verifier: &'a LogVerifier,
+        member: MemberId,
+    ) -> Result<Self, RecoveryError> {
+        let disk = Arc::new(disk);
+        enter_generation(Arc::clone(&disk), genesis, verifier, member.to_address())?;
+        Self::open_storage(disk, genesis, verifier, member)
+    }
+
+    fn open_storage(
+        disk: impl Disk + 'static,
+        genesis: &'a Genesis,
+        verifier: &'a LogVerifier,
+        member: MemberId,
+    ) -> Result<Self, RecoveryError> {
+        let network = genesis.to_network();
+        let storage =
+            morrow_storage::open(disk, &network, member.to_address(), Options::default())?;
+        Ok(Self {
+            genesis,
+            verifier,
+            network,
+            member,
+            end: GenerationEnd::find_latest(&storage.restored.log),
+            storage,
+        })
+    }
+
+    /// Durably ends the member's consensus votes in this generation, and returns its report. A
+    /// repeated call keeps the first `nonce` and `now_ms`, and reports the current heights.
+    ///
+    /// From now on the validator takes blocks and casts stored votes only up to its reported height,
+    /// or up to `catch_up_height`. Otherwise hostile members could release lost blocks one at a time,
+    /// and so void each round of approvals.
+    pub fn prepare(
+        &mut self,
+        nonce: Digest,
+        now_ms: u64,
+        catch_up_height: Height,
+    ) -> Result<Report, RecoveryError> {
+        let mut end = self.end.unwrap_or(GenerationEnd {
+            nonce: None,
+            prepared_ms: now_ms,
+            max_height: self.get_voted_height(),
+            accepted_generation: None,
+        });
+        let nonce = *end.nonce.get_or_insert(nonce);
+        end.max_height = end.max_height.max(catch_up_height);
+        self.write_end(end)?;
+
+        let Opened {
+            restored, reader, ..
+        } = &self.storage;
+        let durable_height = reader.get_height();
+        let mut handovers = EpochRecord::list_handovers(&restored.epochs).into_iter();
+        Ok(Report {
+            generation: self.network.generation,
+            summary: MemberReport {
+                member: self.member,
+                nonce,
+                durable_height,
+                voted_height: self.get_voted_height(),
+                prepared_ms: end.prepared_ms,
+            },
+            last_block: restored.checkpoint.clone(),
+            handover: handovers.rfind(|it| it.certified.header.height <= durable_height),
+            segments: (restored.checkpoint.as_ref())
+                .map_or(Vec::new(), |it| read_segments(&self.network, reader, it)),
+        })
+    }
+
+    /// Succeeds if the member's admin may sign `generation`. After [`RecoveryError::MissingBlocks`],
+    /// the validator fetches the kept blocks when it runs.
+    pub fn check_proposal(
+        &mut self,
+        generation: &Generation,
+        consent: Consent,
+        now_ms: u64,
+    ) -> Result<(), RecoveryError> {
+        generation.verify_succession(self.genesis, self.verifier)?;
+        let mut end = self.end.ok_or(RecoveryError::NotPrepared)?;
+        (generation.find_report(self.member))
+            .filter(|report| Some(report.nonce) == end.nonce)
+            .ok_or(RecoveryError::UnlistedReport)?;
+        self.check_time(generation, end.prepared_ms, now_ms)?;
+        self.check_consent(generation, consent)?;
+        // Unless the operator abandons them, the validator has no votes above the new limit.
+        let kept_height = generation.get_kept_height();
+        end.max_height = kept_height.max(self.get_voted_height());
+        self.write_end(end)?;
+        let (Some(kept), reader) = (&generation.kept, &self.storage.reader) else {
+            return Ok(());
+        };
+        // A quorum then holds the kept block, so an honest member can supply it to the others.
+        if reader.read_header(kept_height)?.is_none() {
+            return Err(RecoveryError::MissingBlocks { kept_height });
+        }
+        if !matches_segments(&self.network, reader, kept, &generation.kept_segments) {
+            return Err(RecoveryError::WrongSegments);
+        }
+        Ok(())
+    }
+
+    /// Records on `disk` that the member accepts the latest generation of `genesis`. The caller then
+    /// stores `genesis`, and calls [`enter_generation`].
+    pub fn accept_generation(
+        disk: impl Disk + 'static,
+        genesis: &'a Genesis,
+        verifier: &'a LogVerifier,
+        member: MemberId,
+        consent: Consent,
+    ) -> Result<(), RecoveryError> {
+        let mut validator = Self::open_storage(disk, genesis, verifier, member)?;
+        let (id, end) = (Some(validator.network.generation), validator.end);
+        let is_accepted = LogRecord::find_generation(&validator.storage.restored.log) == id
+            || end.is_some_and(|end| end.accepted_generation == id);
+        let Some(generation) = genesis.get_latest_generation().filter(|_| !is_accepted) else {
+            return Ok(());
+        };
+        // An approver may have caught up since, and so have helped to certify a later block.
+        validator.check_consent(generation, consent)?;
+        end.map_or(Ok(()), |end| {
+            validator.write_end(GenerationEnd {
+                accepted_generation: id,
+                ..end
+            })
+        })
+    }
+
+    fn get_voted_height(&self) -> Height {
+        let height = find_voted_height(&self.network, &self.storage.restored);
+        let max_height = self.end.map_or(height, |end| end.max_height);
+        height.min(max_height).max(self.storage.reader.get_height())
+    }
+
+    fn check_consent(
+        &self,
+        generation: &Generation,
+        consent: Consent,
+    ) -> Result<(), RecoveryError> {
+        let next = &*generation.configuration;
+        let kept = get_kept_configuration(self.genesis, generation.kept_handover.as_deref());
+        let mut bases = consent.share_configuration.into_iter().chain([&*kept]);
+        if next.change.find_index(self.member).is_some()
+            && !bases.any(|base| create_successor(base, next.change.epoch) == *next)
+        {
+            return Err(RecoveryError::UnknownConfiguration);
+        }
+        let (kept_height, voted_height) = (generation.get_kept_height(), self.get_voted_height());
+        if let Some(stored) = self.storage.reader.read_header(kept_height)?
+            && Some(&stored.header) != generation.get_kept_header()
+        {
+            return Err(RecoveryError::OtherBlock { kept_height });
+        }
+        match consent.abandoned_height {
+            Some(height) if voted_height <= kept_height => {
+                Err(RecoveryError::NothingToAbandon(height))
+            }
+            height if voted_height > kept_height && height != Some(voted_height) => {
+                Err(RecoveryError::LaterBlocks {
+                    kept_height,
+                    voted_height,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An earlier time would revive ids that abandoned blocks had expired, and a later one would
+    /// expire all new ids.
+    fn check_time(
+        &self,
+        generation: &Generation,
+        prepared_ms: u64,
+        now_ms: u64,
+    ) -> Result<(), RecoveryError> {
+        let tolerance_ms = self.network.get_clock_tolerance_ms();
+        let min_ms = prepared_ms.min(now_ms).saturating_sub(tolerance_ms);
+        let parent = self.genesis.get_latest_generation();
+        let max_ms = (generation.get_kept_header().iter())
+            .map(|it| it.timestamp_ms + 1)
+            .chain(parent.map(|it| it.min_timestamp_ms + 1))
+            .fold(now_ms + tolerance_ms, u64::max);
+        let value = generation.min_timestamp_ms;
+        if (min_ms..=max_ms).contains(&value) {
+            return Ok(());
+        }
+        Err(RecoveryError::ImplausibleTime {
+            value,
+            min_ms,
+            max_ms,
+        })
+    }
+
+    fn write_end(&mut self, end: GenerationEnd) -> Result<(), RecoveryError> {
+        let vote_log = &mut self.storage.vote_log;
+        vote_log.append(&LogRecord::GenerationEnd(end))?;
+        vote_log.sync()?;
+        self.end = Some(end);
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! `morrow recover install`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use morrow_ceremony::recover::{RecoveringMember, RecoveryChannel};
+use morrow_ceremony::replace_genesis_file;
+use morrow_types::{Generation, Genesis};
+
+use super::ConsentArguments;
+use crate::output::print_line;
+
+/// Add an approved generation to a genesis file, and archive a validator's abandoned blocks
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The configuration file of a stopped validator
+    #[arg(long, value_name = "FILE", required_unless_present = "genesis")]
+    config: Option<PathBuf>,
+    /// The genesis file of a ledger, an observer or a payer
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["config", "abandon_up_to"])]
+    genesis: Option<PathBuf>,
+    #[command(flatten)]
+    consent: ConsentArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (channel, generation) = arguments.consent.confirm_generation()?;
+    if let Some(path) = &arguments.genesis {
+        extend_genesis_file(path, &channel, &generation)?;
+    }
+    if let Some(path) = &arguments.config {
+        let height = arguments.consent.get_abandoned_height();
+        let abandoned =
+            RecoveringMember::open(path)?.install_generation(&channel, &generation, height)?;
+        for name in abandoned.iter().flat_map(|it| &it.archive_names) {
+            print_line(format_args!(
+                "The data directory keeps abandoned blocks in {name}"
+            ))?;
+        }
+    }
+    print_line("The generation is installed")
+}
+
+pub(super) fn extend_genesis_file(
+    path: &Path,
+    channel: &RecoveryChannel,
+    generation: &Generation,
+) -> Result<()> {
+    let (genesis, verifier) = Genesis::load(path)?;
+    let genesis = channel.extend_genesis(&genesis, &verifier, generation)?;
+    replace_genesis_file(path, &genesis)
+}

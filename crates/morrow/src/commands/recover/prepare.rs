@@ -1,0 +1,37 @@
+//! `morrow recover prepare`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use morrow_ceremony::recover::{RecoveringMember, RecoveryChannel};
+use morrow_types::Height;
+
+use crate::output::print_line;
+
+/// End a stopped validator's voting in this generation for good, and write its report
+///
+/// The validator can then run again, to serve its blocks to other members. Repeat the command to
+/// report its current height.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The validator's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The directory that holds the recovery's files
+    #[arg(long, value_name = "DIR")]
+    channel: PathBuf,
+    /// Let the validator fetch and certify blocks up to HEIGHT when it runs [default: its own height]
+    #[arg(long, value_name = "HEIGHT")]
+    catch_up_to: Option<u64>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let report = RecoveringMember::open(&arguments.config)?.prepare(
+        &RecoveryChannel::new(&arguments.channel),
+        Height(arguments.catch_up_to.unwrap_or(0)),
+    )?;
+    print_line(format_args!(
+        "Member {} has stopped voting. It has stored height {}, and voted up to height {}",
+        report.member, report.durable_height, report.voted_height
+    ))
+}

@@ -1,0 +1,269 @@
+//! `morrow recover`, and the restores that must not resume without it.
+
+use rustix::process::Signal;
+
+use crate::client_support::parse_json_lines;
+use crate::support::*;
+use crate::upgrade::extract_fixture;
+
+impl TestNetwork {
+    /// Starts a new generation on the stopped founders, and waits until all are ready.
+    pub fn start_new_generation(&mut self) {
+        self.read_output("recover rehearse --directory .");
+        self.start_validators(0..VALIDATOR_COUNT);
+    }
+
+    fn stop_founders(&mut self, signal: Signal) {
+        for index in 0..VALIDATOR_COUNT {
+            self.stop_validator(index, signal);
+        }
+    }
+
+    fn spawn_validators(&mut self, indexes: impl Iterator<Item = usize>) {
+        indexes.for_each(|index| self.spawn(index, self.create_validator_command(index)));
+    }
+
+    /// Copies the data directories of the stopped founders, and starts them again.
+    fn back_up_founders(&mut self) {
+        self.stop_founders(Signal::TERM);
+        self.run_script("for path in validator-?; do cp -a $path/data $path/backup; done");
+        self.start_validators(0..VALIDATOR_COUNT);
+    }
+
+    /// `ids` is a character class.
+    fn restore_data(&self, ids: &str) {
+        self.run_script(&format!(
+            "for path in validator-[{ids}]; do rm -r $path/data; cp -a $path/backup $path/data; done"
+        ));
+    }
+
+    fn wait_for_unready_reason(&self, index: usize, expected: &str) {
+        wait_until(expected, || {
+            (self.get_http(index, "/readyz")).is_some_and(|(_, body)| body.contains(expected))
+        });
+    }
+
+    /// Writes the receipt of a new transfer to the file `name`, and returns its height.
+    fn write_receipt(&self, name: &str) -> u64 {
+        let key = format!("{}.key", rand::random::<u64>());
+        self.read_output(&format!("keygen --output {key} --genesis genesis.json"));
+        self.run_script(&format!("rm -f {name}"));
+        let receiver = "11".repeat(32);
+        let line = format!(
+            "submit --directory . --key {key} --reference r --receiver {receiver} --amount 1 --currency EUR --receipt {name}"
+        );
+        self.run_json(&line)[0]["height"].as_u64().unwrap()
+    }
+
+    fn is_receipt_valid(&self, name: &str) -> bool {
+        let output = self.run_client(&format!("verify {name} --genesis genesis.json"));
+        output.status.success()
+    }
+
+    /// Returns the id of the proposed generation.
+    fn propose_generation(&self, flags: &str) -> String {
+        let output = self.read_output(format!("{PROPOSE} {flags}").trim_end());
+        output.rsplit_once("Id: ").unwrap().1.trim().to_owned()
+    }
+
+    /// Checks that every founder serves one log up to a new transfer, and can be stopped.
+    fn check_common_log(&self) {
+        let height = self.write_receipt("latest.json");
+        let expected = self.read_blocks(0, height);
+        for index in 0..VALIDATOR_COUNT {
+            self.wait_until_safe_to_stop(index);
+            assert!(self.read_blocks(index, height) == expected);
+            assert_eq!(self.get_metric(index, "morrow_offenders"), 0.0);
+        }
+    }
+}
+
+const PROPOSE: &str = "recover propose --genesis genesis.json --channel channel";
+
+fn format_step(step: &str, id: usize) -> String {
+    format!("recover {step} --config validator-{id}/config.toml --channel channel")
+}
+
+#[test]
+fn restored_backups_resume_only_in_a_generation_that_voids_the_lost_receipts() {
+    let mut network = TestNetwork::start(&[]);
+    network.write_receipt("kept.json");
+    network.back_up_founders();
+    let lost_height = network.write_receipt("lost.json");
+    network.stop_founders(Signal::TERM);
+    network.run_script("cp -a validator-3/data abandoned; cp genesis.json first.json");
+    network.restore_data("0-3");
+    network.spawn_validators(0..4);
+    for index in 0..4 {
+        network.wait_for_unready_reason(index, "start a new generation with `morrow recover`");
+        assert!(network.get_metric(index, "morrow_durable_height") < lost_height as f64);
+    }
+    let output = network.run_client("recover rehearse --directory .");
+    assert_failure(&output, 1, "every validator must be stopped");
+
+    network.stop_founders(Signal::TERM);
+    assert!(network.is_receipt_valid("lost.json"));
+    network.start_new_generation();
+    network.check_common_log();
+    let validity = ["kept.json", "lost.json", "latest.json"].map(|it| network.is_receipt_valid(it));
+    assert_eq!(validity, [true, false, true]);
+
+    // An outdated genesis file must not take the data directory back to the ended generation.
+    network.stop_validator(3, Signal::TERM);
+    network.run_script("mv genesis.json second.json; cp first.json genesis.json");
+    let output = network.create_validator_command(3).output().unwrap();
+    assert_failure(&output, 1, "the genesis file is outdated");
+
+    network.run_script(
+        "mv second.json genesis.json; rm -r validator-3/data; mv abandoned validator-3/data",
+    );
+    network.start_validators(3..4);
+    network.check_common_log();
+    let archive = network.run_script("ls validator-3/data/abandoned-*.archive");
+    let summary = network.run_json(&format!(
+        "archive verify {} --genesis first.json",
+        archive.trim()
+    ));
+    assert!(summary[0]["last_height"].as_u64() >= Some(lost_height));
+}
+
+/// Member 3 is hostile: it reports blocks that do not exist, and then stays silent.
+#[test]
+fn one_current_copy_keeps_a_receipt_that_the_other_approvers_have_lost() {
+    let mut network = TestNetwork::start(&[]);
+    network.back_up_founders();
+    let height = network.write_receipt("receipt.json");
+    network.read_blocks(2, height);
+    network.stop_founders(Signal::TERM);
+    // As copies, the validators cast no consensus vote, and certify their finalized blocks.
+    network.run_script(
+        "for data in validator-?/data; do cp -a $data copy; rm -r $data; mv copy $data; done",
+    );
+    network.spawn_validators(0..4);
+    network.wait_for_unready_reason(2, "start a new generation");
+    network.stop_founders(Signal::TERM);
+    network.restore_data("013");
+
+    for id in 0..4 {
+        network.read_output(&format_step("prepare", id));
+        if id == 1 {
+            assert_failure(
+                &network.run_client(PROPOSE),
+                1,
+                "2 members have a valid report",
+            );
+        }
+    }
+    network.run_script(
+        r#"sed -i 's/"voted_height": [0-9]*/"voted_height": 999999/' channel/report-3.json"#,
+    );
+    let id = network.propose_generation("--kept-height 0");
+    let output = network.run_client(&format_step(&format!("approve --id {id}"), 2));
+    assert_failure(&output, 1, "they may have receipts");
+
+    let stale_id = id;
+    let id = network.propose_generation("");
+    let approve = format!("approve --id {id}");
+    assert_failure(
+        &network.run_client(&format_step("approve", 2)),
+        2,
+        "pass its id",
+    );
+    let output = network.run_client(&format_step(&format!("approve --id {stale_id}"), 2));
+    assert_failure(&output, 1, "but --id is");
+    network.read_output(&format_step(&approve, 2));
+    let install = format!("install --id {id}");
+    assert_failure(
+        &network.run_client(&format_step(&install, 2)),
+        1,
+        "a quorum is 3",
+    );
+    for id in 0..2 {
+        assert_failure(
+            &network.run_client(&format_step(&approve, id)),
+            1,
+            "lacks that block",
+        );
+    }
+    network.spawn_validators(0..3);
+    network.wait_for_unready_reason(2, "voting has ended");
+    let kept_height = network.get_metric(2, "morrow_durable_height");
+    for id in 0..2 {
+        network.wait_for_metric(id, "morrow_durable_height", kept_height);
+    }
+    for id in 0..3 {
+        network.stop_validator(id, Signal::TERM);
+        network.read_output(&format_step(&approve, id));
+    }
+    for id in [0, 1, 2, 2] {
+        network.read_output(&format_step(&install, id));
+    }
+    network.start_validators(0..3);
+    assert!(network.write_receipt("next.json") > height);
+    assert!(network.is_receipt_valid("receipt.json"));
+    network.start_validators(3..4);
+    network.check_common_log();
+}
+
+#[test]
+fn killed_network_keeps_every_block_through_repeated_generations_and_a_wipe() {
+    let mut network = TestNetwork::start(&[]);
+    for _ in 0..3 {
+        let height = network.write_receipt("receipt.json");
+        network.stop_founders(Signal::KILL);
+        network.start_new_generation();
+        assert!(network.is_receipt_valid("receipt.json"));
+        assert!(network.write_receipt("next.json") > height);
+    }
+    network.stop_validator(0, Signal::KILL);
+    network.run_script("rm -r validator-0/data");
+    network.start_validators(0..1);
+    network.check_common_log();
+}
+
+#[test]
+fn data_from_before_a_change_resumes_with_its_shares_and_changes_again() {
+    let mut network = TestNetwork::start(&[]);
+    network.write_receipt("kept.json");
+    network.back_up_founders();
+    network.read_output("reconfigure rehearse --directory .");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.write_receipt("lost.json");
+    network.stop_founders(Signal::TERM);
+    network.run_script("cp -a validator-3/data abandoned");
+    network.restore_data("0-3");
+    network.read_output("recover rehearse --directory .");
+    network.run_script("rm -r validator-3/data; mv abandoned validator-3/data");
+    network.start_validators(0..4);
+    network.check_common_log();
+    network.read_output("reconfigure rehearse --directory .");
+    network.write_receipt("later.json");
+
+    network.stop_founders(Signal::TERM);
+    network.start_new_generation();
+    network.check_common_log();
+    let validity = ["kept.json", "lost.json", "later.json"].map(|it| network.is_receipt_valid(it));
+    assert_eq!(validity, [true, false, true]);
+}
+
+#[test]
+fn log_with_recoveries_of_version_4_opens_whole_after_one_generation() {
+    let mut network = extract_fixture("recoveries-v4");
+    network.spawn_validators(0..1);
+    network.wait_for_unready_reason(0, "lists a recovery of an earlier release");
+    network.stop_validator(0, Signal::TERM);
+    network.read_output("recover rehearse --directory .");
+    network.run_script("rm -r validator-3/data; mv abandoned-data validator-3/data");
+    network.start_validators(0..4);
+    network.check_common_log();
+
+    let blocks = parse_json_lines(network.read_blocks(3, 120).as_bytes());
+    let transfers = blocks
+        .iter()
+        .flat_map(|it| it["transfers"].as_array().unwrap());
+    assert_eq!(transfers.count(), 3);
+    for name in ["kept-1", "kept-2", "kept-3", "abandoned-1", "abandoned-2"] {
+        let is_valid = network.is_receipt_valid(&format!("{name}.json"));
+        assert_eq!(is_valid, name.starts_with("kept"), "{name}");
+    }
+}
