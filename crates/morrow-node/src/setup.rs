@@ -64,6 +64,7 @@ impl Setup {
             genesis: self.keyring.get_genesis().clone(),
             member: self.index,
             seed: rand::random(),
+            generation: self.genesis.get_latest_generation().cloned(),
             recover: false,
             min_epoch: 0,
             protocol: ProtocolSupport {

@@ -46,6 +46,7 @@ define_commands! {
     Attack => attack,
     Dkg => dkg,
     Reconfigure => reconfigure,
+    Recover => recover,
     Evidence => evidence,
     Bench => bench,
     Keygen => keygen,

@@ -6,6 +6,7 @@
 //! - `preparation` loads the next keys, claims to be prepared, and erases the retired keys.
 //! - `transition` lets the old machine finish its jobs and writes, and passes the log to the new one.
 //! - `follower` holds the log in an epoch in which the member cannot vote.
+//! - `generation` certifies the handover with which a new generation starts.
 //! - `upgrade` has the rules for a protocol version that only another binary implements.
 
 mod answers;
@@ -13,6 +14,7 @@ mod epoch;
 mod exchange;
 mod exchange_state;
 mod follower;
+mod generation;
 mod group_keys;
 mod handovers;
 mod keys;

@@ -4,7 +4,6 @@
 
 use morrow_types::{Change, Handover, PROTOCOL_VERSIONS, WIRE_FORMAT_VERSION};
 
-use super::epoch::Access;
 use super::manager::EpochManager;
 use crate::io::Sender;
 use crate::pacemaker::delays::FETCH_TIMEOUT;
@@ -55,9 +54,6 @@ impl EpochManager {
     pub(super) fn admit_upgrade_notice(&mut self, from: Sender, handover: &Handover) {
         if handover.configuration.change.protocol_version <= self.setup.protocol.version {
             return;
-        }
-        if let Access::Member(index) = self.epoch.get_access(&from) {
-            self.epoch.exchange.ahead_members.insert(index);
         }
         let (now, exchange) = (self.now.monotonic, &mut self.epoch.exchange);
         let next_at = exchange.next_notice_at.entry(from.member).or_default();
