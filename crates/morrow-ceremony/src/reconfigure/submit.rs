@@ -20,6 +20,10 @@ use crate::report::describe_skip_cost;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+#[derive(Debug, thiserror::Error)]
+#[error("another change has started epoch {0}")]
+struct SupersededChange(u64);
+
 /// The next members that validators do not wait for. A quorum must have signed exactly this list.
 pub enum SkippedMembers {
     /// These members, or nobody.
@@ -95,13 +99,14 @@ pub fn poll_activation(
     timeout: Duration,
 ) -> Result<bool> {
     let start = Instant::now();
-    while !has_durable_block(network, next)? {
-        if start.elapsed() > timeout {
-            return Ok(false);
+    loop {
+        match has_durable_block(network, next) {
+            Err(error) if error.is::<SupersededChange>() => return Err(error),
+            // No validator answers while all of them switch to another binary.
+            Ok(false) | Err(_) if start.elapsed() <= timeout => std::thread::sleep(POLL_INTERVAL),
+            result => return result,
         }
-        std::thread::sleep(POLL_INTERVAL);
     }
-    Ok(true)
 }
 
 /// Returns the error for an epoch that has no durable block after `timeout`.
@@ -159,8 +164,7 @@ fn has_durable_block(network: &RunningNetwork, next: &Configuration) -> Result<b
     };
     ensure!(
         has_activated(network, next, &handover.configuration)?,
-        "another change has started epoch {}",
-        next.change.epoch
+        SupersededChange(next.change.epoch)
     );
     // Operators destroy their backups after this answer, so a claimed height is not enough.
     let genesis = network.genesis.to_network();
