@@ -3,7 +3,9 @@
 #![no_main]
 
 use morrow_fuzz::apply_edits;
-use morrow_gateway::{MAX_BATCH_COUNT, Token, parse_batch, parse_block_range, parse_order};
+use morrow_gateway::{
+    MAX_BATCH_COUNT, Token, parse_batch, parse_block_range, parse_lookup, parse_order,
+};
 use morrow_payments::{Order, Reference};
 use morrow_types::MAX_MEMO_BYTES;
 use serde_json::{Value, json};
@@ -21,11 +23,14 @@ fn check_order(order: &Order, value: &Value) {
     assert_eq!(get_text("memo").as_bytes(), payment.memo);
     assert!(payment.memo.len() <= MAX_MEMO_BYTES);
     assert_eq!(value["allow_repeat"] == true, order.is_repeat_allowed);
-    assert!(value["reference"].is_null() || get_text("reference") == order.reference.as_str());
+    assert_eq!(get_text("reference"), order.reference.as_str());
 }
 
 fn check_input(bytes: &[u8]) {
-    if let Ok(order) = parse_order("r1".parse().unwrap(), bytes) {
+    if let Ok(reference) = parse_lookup(bytes) {
+        assert_eq!(parse_value(bytes)["reference"], reference.as_str());
+    }
+    if let Ok(order) = parse_order(bytes) {
         check_order(&order, &parse_value(bytes));
     }
     if let Ok(orders) = parse_batch(bytes) {

@@ -46,15 +46,17 @@ class Hub:
     def send_request(self, gateway: str, reference: int, amount: int | None) -> int | None:
         """Pays `amount`, or looks `reference` up if it is None. Returns the HTTP status, if any."""
         services, status = self._services, None
-        payment = {"receiver": services.account, "amount": amount, "currency": "EUR"}
-        method, body = ("GET", None) if amount is None else ("PUT", json.dumps(payment))
+        path, body = "/v1/lookups", dict[str, object](reference=f"invoice-{reference}")
+        if amount is not None:
+            path = "/v1/payments"
+            body.update(receiver=services.account, amount=amount, currency="EUR")
         headers = {"Authorization": f"Bearer {services.token}"}
         request_time, port = time.time(), services.ports[gateway]
         try:
             with closing(
                 http.client.HTTPConnection("127.0.0.1", port, REQUEST_TIMEOUT_SECONDS)
             ) as connection:
-                connection.request(method, f"/v1/payments/invoice-{reference}", body, headers)
+                connection.request("POST", path, json.dumps(body), headers)
                 response = connection.getresponse()
                 text, status = response.read().decode(), response.status
         except (OSError, http.client.HTTPException) as error:

@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use axum::http::Request;
 use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
@@ -66,9 +66,8 @@ impl Arguments {
         };
         let mut payments: Vec<Value> = (1..=self.batch_size).map(create_payment).collect();
         let (request, body) = if self.batch_size == 1 {
-            let reference = payments[0]["reference"].as_str().context("no reference")?;
             (
-                Request::put(format!("{}/v1/payments/{reference}", self.url)),
+                Request::post(format!("{}/v1/payments", self.url)),
                 payments.remove(0),
             )
         } else {

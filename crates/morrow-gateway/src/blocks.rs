@@ -1,27 +1,43 @@
-//! Streams verified blocks as lines of JSON.
+//! Serves verified blocks, as a stream of lines of JSON or in pages.
 
 use std::convert::Infallible;
+use std::io::Write;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use axum::body::Body;
 use axum::extract::{RawQuery, State};
+use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::StreamExt;
 use morrow_client::FollowConfig;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout_at};
 use tokio_stream::wrappers::ReceiverStream;
 
+use crate::bodies::attach_guard;
+use crate::error::ErrorCode;
 use crate::{ApiError, Server, parse_block_range};
 
 const MAX_QUEUED_PARTS: usize = 4;
+/// A page ends with the block that reaches this length.
+const PAGE_BYTES: usize = 4 << 20;
+/// How long a page may take. It is below the read timeouts that proxies have by default.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn stream_blocks(
     State(server): State<Server>,
+    version: Version,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
     let config = parse_block_range(&query.unwrap_or_default())?;
+    if version < Version::HTTP_11 {
+        return Err(ErrorCode::InvalidRequest.with_message(
+            "HTTP/1.0 does not mark the end of a stream, so a cut one would look complete. Use /v1/block-pages, or HTTP/1.1, as with `proxy_http_version 1.1` in nginx",
+        ));
+    }
     let permit = server.get_gateway().capacity.streams.acquire_permit(1)?;
     let (sender, parts) = mpsc::channel(MAX_QUEUED_PARTS);
     tokio::spawn(async move {
@@ -37,7 +53,51 @@ pub async fn stream_blocks(
         }
     });
     let body = Body::from_stream(ReceiverStream::new(parts).map(Ok::<_, Infallible>));
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], body))
+    // nginx would otherwise hold a block back until its buffer is full.
+    Ok((
+        [(CONTENT_TYPE, "application/x-ndjson")],
+        [("x-accel-buffering", "no")],
+        body,
+    ))
+}
+
+/// The response has a length, so a client notices a cut one behind any proxy.
+pub async fn get_block_page(
+    State(server): State<Server>,
+    RawQuery(query): RawQuery,
+) -> Result<impl IntoResponse, ApiError> {
+    let config = parse_block_range(&query.unwrap_or_default())?;
+    let (gateway, deadline) = (server.get_gateway(), Instant::now() + PAGE_TIMEOUT);
+    let permit = gateway.capacity.streams.acquire_permit(1)?;
+    let get_latest_height = || gateway.payer.get_followed_header().map(|it| it.height);
+    let (mut follower, mut next_height) = (gateway.client.follow(config), config.from_height);
+    let mut json = br#"{"blocks":["#.to_vec();
+    while let Ok(block) = timeout_at(deadline, follower.next_block()).await
+        && let Some(block) = block.map_err(anyhow::Error::from)?
+    {
+        let header = *block.get_header();
+        gateway
+            .check_token_member(Some(header.view.get_epoch()))
+            .await?;
+        json.extend((next_height > config.from_height).then_some(b','));
+        let encoder =
+            spawn_blocking(move || block.write_json(|part| json.write_all(part)).map(|()| json));
+        json =
+            (encoder.await.context("cannot encode a block")?).context("cannot encode a block")?;
+        next_height = header.height.plus(1);
+        if json.len() >= PAGE_BYTES || get_latest_height() < Some(next_height) {
+            break;
+        }
+    }
+    // An empty page must mean that the block does not exist yet.
+    if next_height == config.from_height && get_latest_height().is_none_or(|it| it >= next_height) {
+        return Err(anyhow!("block {next_height} has not arrived within {PAGE_TIMEOUT:?}").into());
+    }
+    json.extend(format!(r#"],"next_height":{next_height}}}"#).bytes());
+    Ok((
+        [(CONTENT_TYPE, "application/json")],
+        attach_guard(json, permit),
+    ))
 }
 
 async fn send_blocks(

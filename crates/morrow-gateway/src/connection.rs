@@ -2,7 +2,7 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -11,18 +11,16 @@ use axum::{BoxError, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use morrow_service::http2::{HeaderFilter, MAX_ANONYMOUS_STREAMS, ResetCount, copy_uri};
+use morrow_service::http2::{MAX_ANONYMOUS_STREAMS, ResetCount, copy_uri};
 use morrow_service::sockets::set_write_timeout;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::either::Either;
-use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::bodies::BODY_TIMEOUT;
 use crate::credentials::Grant;
-use crate::fragments::{FragmentScanner, replace_fragment};
 use crate::{Gateway, Server};
 
 const MAX_HTTP2_STREAM_COUNT: u32 = 16_384;
@@ -45,8 +43,6 @@ pub struct ConnectionState {
     anonymous_stream_count: Arc<AtomicUsize>,
     /// Cancelled when the client has not read a response in time.
     pub write_timeout: CancellationToken,
-    /// Whether any HTTP/1 request so far may have lost a fragment.
-    pub has_fragment: Arc<AtomicBool>,
 }
 
 impl ConnectionState {
@@ -132,10 +128,6 @@ async fn serve_http(
         )),
         None => Either::Right(socket),
     };
-    let (mut scanner, has_fragment) = (FragmentScanner::new(), state.has_fragment.clone());
-    let stream = InspectReader::new(stream, move |bytes| {
-        scanner.scan_bytes(bytes, &has_fragment)
-    });
     let (access_state, gateways) = (state.clone(), server.0.subscribe());
     let check_access = move || {
         if access_state.is_revoked(&gateways.borrow()) {
@@ -145,9 +137,8 @@ async fn serve_http(
         }
     };
     let authentication = state.authentication.clone().cancelled_owned();
-    let filter = HeaderFilter::new(MAX_HEADER_BYTES, replace_fragment);
     let (stream, resets) =
-        ResetCount::attach_with_access(stream, filter, authentication, check_access);
+        ResetCount::attach_with_access(stream, MAX_HEADER_BYTES, authentication, check_access);
     let request_state = state.clone();
     let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
         copy_uri(&mut request);

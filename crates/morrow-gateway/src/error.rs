@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use morrow_payments::{Reference, Refusal};
+use morrow_payments::{Conflict, NextAction, Reference, Refusal, UnknownResult};
 use serde::Serialize;
 
 /// A parser's message can quote its whole input.
@@ -23,6 +23,7 @@ pub enum ErrorCode {
     MethodNotAllowed,
     RequestTimeout,
     Conflict,
+    Gone,
     TooLarge,
     Overloaded,
     Unavailable,
@@ -36,6 +37,8 @@ pub struct ApiError {
     #[serde(rename = "error")]
     pub(crate) code: ErrorCode,
     pub(crate) message: String,
+    #[serde(flatten)]
+    conflict: Option<Box<Conflict>>,
 }
 
 impl ErrorCode {
@@ -45,6 +48,7 @@ impl ErrorCode {
         ApiError {
             code: self,
             message,
+            conflict: None,
         }
     }
 
@@ -57,6 +61,7 @@ impl ErrorCode {
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::Conflict => StatusCode::CONFLICT,
+            Self::Gone => StatusCode::GONE,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::Unavailable | Self::ReceiptUnavailable => StatusCode::SERVICE_UNAVAILABLE,
@@ -66,10 +71,32 @@ impl ErrorCode {
 }
 
 impl ApiError {
-    pub(crate) fn from_refusal(reference: &Reference, refusal: &Refusal) -> Self {
-        let cause =
-            (refusal.to_string()).replace("name it with --allow-repeat", "set allow_repeat");
-        ErrorCode::Conflict.with_message(format_args!("reference {reference} {cause}"))
+    pub(crate) fn from_refusal(
+        reference: &Reference,
+        refusal: &Refusal,
+        conflict: Conflict,
+    ) -> Self {
+        let advice = describe_next_action(refusal.get_next_action());
+        Self {
+            conflict: Some(conflict.into()),
+            ..ErrorCode::Conflict
+                .with_message(format_args!("reference {reference} {refusal}{advice}"))
+        }
+    }
+
+    pub(crate) fn from_unknown_result(reference: &Reference, cause: &UnknownResult) -> Self {
+        let advice = describe_next_action(cause.get_next_action());
+        ErrorCode::UnknownResult.with_message(format_args!(
+            "reference {reference} may or may not be paid: {cause}{advice}"
+        ))
+    }
+}
+
+fn describe_next_action(action: Option<NextAction>) -> &'static str {
+    match action {
+        Some(NextAction::Retry) => ". Send the same request again",
+        Some(NextAction::ConfirmRepeat) => ". If it is a further payment, set allow_repeat",
+        None => "",
     }
 }
 

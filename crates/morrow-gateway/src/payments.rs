@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, StreamExt};
@@ -20,7 +19,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::bodies::attach_guard;
 use crate::error::{ApiError, ErrorCode};
-use crate::request::{parse_batch, parse_field, parse_order};
+use crate::request::{parse_batch, parse_lookup, parse_order};
 use crate::{Gateway, Server};
 
 /// Holds the longest memo with every byte escaped.
@@ -31,7 +30,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets the payer's own timeout come first, because it names the cause for each reference.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(2);
 
-type ReferencePath = Result<Path<String>, PathRejection>;
 type PaymentResult = Result<ReceiptFile, ApiError>;
 
 #[derive(Serialize)]
@@ -49,14 +47,10 @@ struct BatchEntry<'a> {
     error: Option<&'a ApiError>,
 }
 
-pub async fn put_payment(
-    State(server): State<Server>,
-    path: ReferencePath,
-    body: Body,
-) -> Result<Response, ApiError> {
+pub async fn post_payment(State(server): State<Server>, body: Body) -> Result<Response, ApiError> {
     let gateway = server.get_gateway();
     let (body, body_permit) = gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?;
-    let orders = [parse_order(parse_reference(path)?, &body)?].into();
+    let orders = [parse_order(&body)?].into();
     drop(body);
     let (mut results, permit) = pay_orders(server, orders, body_permit).await?;
     create_response(&results.remove(0)?, permit)
@@ -86,11 +80,9 @@ pub async fn post_batch(State(server): State<Server>, body: Body) -> Result<Resp
     encoder.await.context("cannot encode the results")?
 }
 
-pub async fn get_payment(
-    State(server): State<Server>,
-    path: ReferencePath,
-) -> Result<Response, ApiError> {
-    let (reference, gateway) = (parse_reference(path)?, server.get_gateway());
+pub async fn post_lookup(State(server): State<Server>, body: Body) -> Result<Response, ApiError> {
+    let gateway = server.get_gateway();
+    let reference = parse_lookup(&gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?.0)?;
     let (permit, limit) = (
         gateway.capacity.payments.acquire_permit(1)?,
         gateway.payer.get_timeout(),
@@ -114,7 +106,7 @@ async fn look_up_payment(gateway: Arc<Gateway>, reference: &Reference) -> Paymen
         ReferenceState::Absent => Err(ErrorCode::NotFound.with_message(format_args!(
             "reference {reference} is not paid so far"
         ))),
-        ReferenceState::Refused(refusal) => Err(ApiError::from_refusal(reference, &refusal)),
+        ReferenceState::Refused(refusal) => Err(ApiError::from_refusal(reference, &refusal, (&refusal).into())),
     }
 }
 
@@ -142,13 +134,7 @@ async fn pay_orders(
         let results = stream::iter(statuses)
             .enumerate()
             .map(|(index, (status, receipt))| {
-                resolve_status(
-                    &gateway,
-                    &orders[index].reference,
-                    status,
-                    receipt,
-                    deadline,
-                )
+                resolve_status(&gateway, &orders[index], status, receipt, deadline)
             });
         Ok((
             results.buffered(MAX_CONCURRENT_FETCHES).collect().await,
@@ -166,7 +152,7 @@ async fn pay_orders(
 
 async fn resolve_status(
     gateway: &Gateway,
-    reference: &Reference,
+    order: &Order,
     status: PaymentStatus,
     receipt: Option<Receipt>,
     deadline: Instant,
@@ -179,13 +165,14 @@ async fn resolve_status(
             Box::pin(fetch_receipt(gateway, settlement, deadline)).await?
         }
         (PaymentStatus::Refused(refusal), _) => {
-            return Err(ApiError::from_refusal(reference, &refusal));
+            let conflict = gateway
+                .payer
+                .describe_conflict(&refusal, &order.payment, deadline);
+            let conflict = Box::pin(conflict).await;
+            return Err(ApiError::from_refusal(&order.reference, &refusal, conflict));
         }
-        (PaymentStatus::Unknown { advice, .. }, _) => {
-            let advice = advice.replace("Run the same command", "Send the same request");
-            return Err(ErrorCode::UnknownResult.with_message(format_args!(
-                "reference {reference} may or may not be paid: {advice}"
-            )));
+        (PaymentStatus::Unknown { cause, .. }, _) => {
+            return Err(ApiError::from_unknown_result(&order.reference, &cause));
         }
     };
     Ok(ReceiptFile::new(gateway.client.get_network(), &receipt))
@@ -201,11 +188,6 @@ async fn fetch_receipt(
         .context("the reference is paid, but its receipt has not arrived")
         .flatten())
     .map_err(|error| ErrorCode::ReceiptUnavailable.with_message(error))
-}
-
-fn parse_reference(path: ReferencePath) -> Result<Reference, ApiError> {
-    let text = path.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
-    parse_field("reference", &text)
 }
 
 fn create_response(

@@ -1,4 +1,4 @@
-//! Parses the paths, queries and bodies of requests.
+//! Parses the queries and bodies of requests.
 
 use std::fmt;
 use std::marker::PhantomData;
@@ -21,12 +21,18 @@ pub const MAX_BATCH_COUNT: usize = 10_000;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PaymentBody {
-    reference: Option<String>,
+    reference: String,
     receiver: String,
     amount: u64,
     currency: String,
     memo: Option<String>,
     allow_repeat: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LookupBody {
+    reference: String,
 }
 
 #[derive(Deserialize)]
@@ -42,13 +48,14 @@ struct BlockQuery {
     to_height: Option<NonZeroU64>,
 }
 
-/// Parses the body of a single payment, whose path names `reference`.
-pub fn parse_order(reference: Reference, body: &[u8]) -> Result<Order, ApiError> {
-    let body: PaymentBody = parse_json(body)?;
-    if (body.reference.as_ref()).is_some_and(|text| text != reference.as_str()) {
-        return Err(InvalidRequest.with_message("reference differs between the path and the body"));
-    }
-    body.into_order(reference)
+/// Parses the body of a single payment.
+pub fn parse_order(body: &[u8]) -> Result<Order, ApiError> {
+    parse_json::<PaymentBody>(body)?.into_order()
+}
+
+/// Parses the body of a lookup.
+pub fn parse_lookup(body: &[u8]) -> Result<Reference, ApiError> {
+    parse_field("reference", &parse_json::<LookupBody>(body)?.reference)
 }
 
 /// Parses the body of a batch. One malformed payment fails all of it.
@@ -75,7 +82,7 @@ pub fn parse_block_range(query: &str) -> Result<FollowConfig, ApiError> {
     })
 }
 
-pub fn parse_field<T: FromStr<Err: fmt::Display>>(name: &str, text: &str) -> Result<T, ApiError> {
+fn parse_field<T: FromStr<Err: fmt::Display>>(name: &str, text: &str) -> Result<T, ApiError> {
     text.parse()
         .map_err(|error| InvalidRequest.with_message(format_args!("{name} is invalid: {error}")))
 }
@@ -92,7 +99,7 @@ fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
 }
 
 impl PaymentBody {
-    fn into_order(self, reference: Reference) -> Result<Order, ApiError> {
+    fn into_order(self) -> Result<Order, ApiError> {
         let memo = self.memo.unwrap_or_default().into_bytes();
         if memo.len() > MAX_MEMO_BYTES {
             return Err(InvalidRequest.with_message(format_args!(
@@ -101,7 +108,7 @@ impl PaymentBody {
             )));
         }
         Ok(Order {
-            reference,
+            reference: parse_field("reference", &self.reference)?,
             payment: Payment {
                 receiver: parse_field("receiver", &self.receiver)?,
                 amount: self.amount,
@@ -154,13 +161,13 @@ impl<'de> Visitor<'de> for OrderList {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut payments: A) -> Result<Self, A::Error> {
-        while let Some(Object(mut body)) = payments.next_element::<Object<PaymentBody>>()? {
+        while let Some(Object(body)) = payments.next_element::<Object<PaymentBody>>()? {
             let index = self.0.len();
             if index == MAX_BATCH_COUNT {
                 return Err(Error::invalid_length(index + 1, &self));
             }
-            let order = parse_field("reference", &body.reference.take().unwrap_or_default())
-                .and_then(|reference| body.into_order(reference))
+            let order = body
+                .into_order()
                 .map_err(|error| Error::custom(format_args!("index {index}: {}", error.message)))?;
             self.0.push(order);
         }
@@ -174,13 +181,13 @@ mod tests {
 
     fn format_body(fields: &str) -> String {
         format!(
-            r#"{{"receiver":"{}","currency":"eur",{fields}}}"#,
+            r#"{{"reference":"r","receiver":"{}","currency":"eur",{fields}}}"#,
             "Ab".repeat(32)
         )
     }
 
     fn parse_body(body: &str) -> Result<Order, ApiError> {
-        parse_order("r".parse().unwrap(), body.as_bytes())
+        parse_order(body.as_bytes())
     }
 
     #[test]
@@ -205,7 +212,10 @@ mod tests {
             (r#""amount":1,"amount":2"#, "duplicate field `amount`"),
             (r#""amount":1,"fee":2"#, "unknown field `fee`"),
             (r#""amount":1}{"amount":2"#, "trailing characters"),
-            (r#""amount":1,"reference":"s""#, "reference differs"),
+            (
+                r#""amount":1,"reference":"s""#,
+                "duplicate field `reference`",
+            ),
             (r#""memo":"""#, "missing field `amount`"),
             (&long_memo, "memo has 4098 bytes"),
         ] {
@@ -222,7 +232,7 @@ mod tests {
 
     #[test]
     fn batch_is_limited_in_count() {
-        let payment = format_body(r#""amount":1,"reference":"r""#);
+        let payment = format_body(r#""amount":1"#);
         let parse_copies = |count| {
             let payments = vec![payment.as_str(); count].join(",");
             parse_batch(format!(r#"{{"payments":[{payments}]}}"#).as_bytes())

@@ -1,7 +1,6 @@
 //! Maps paths to handlers, behind the check of the token.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRef, Request, State};
@@ -9,7 +8,7 @@ use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderValue, Version};
 use axum::middleware::{Next, from_fn_with_state, map_request, map_request_with_state};
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{any, get, post};
 use axum::{Extension, Router};
 
 use crate::bodies::{DrainedBody, TimedBody};
@@ -30,17 +29,18 @@ pub fn create_router(server: Server) -> Router {
         include_str!("../openapi.json"),
     );
     Router::new()
-        .route(
-            "/v1/payments/{reference}",
-            get(payments::get_payment).put(payments::put_payment),
-        )
+        .route("/v1/payments", post(payments::post_payment))
+        .route("/v1/lookups", post(payments::post_lookup))
         .route("/v1/batches", post(payments::post_batch))
         .route_layer(map_request(refuse_query))
         .route("/v1/blocks", get(blocks::stream_blocks))
+        .route("/v1/block-pages", get(blocks::get_block_page))
         .route_layer(map_request_with_state(
             server.clone(),
             refuse_departed_member,
         ))
+        .route("/v1/payments/", any(refuse_reference_in_path))
+        .route("/v1/payments/{*reference}", any(refuse_reference_in_path))
         .route("/healthz", get(health::get_health))
         .route("/readyz", get(health::get_readiness))
         .route("/metrics", get(metrics::get_metrics))
@@ -49,11 +49,7 @@ pub fn create_router(server: Server) -> Router {
             ErrorCode::MethodNotAllowed
                 .with_message("the path does not support this method; see the header Allow")
         })
-        .fallback(async || {
-            ErrorCode::UnknownPath.with_message(
-                "the path is not in /openapi.json; write a slash in a reference as %2F",
-            )
-        })
+        .fallback(async || ErrorCode::UnknownPath.with_message("the path is not in /openapi.json"))
         .layer(from_fn_with_state(server.clone(), handle_request))
         .with_state(server)
 }
@@ -68,14 +64,11 @@ async fn handle_request(
     if request.version() == Version::HTTP_2 && !connection.is_authenticated() {
         connection.record_anonymous_stream();
     }
-    let has_fragment = connection.has_fragment.load(Ordering::Relaxed);
-    // A proxy may reuse the connection for the hub, whose requests `has_fragment` would refuse. A
-    // body can still set it after the response.
+    // Only the hub may keep a connection busy with bodies.
     let is_last_request = request.version() < Version::HTTP_2
-        && (has_fragment || !(matches!(authorization, Ok(true)) || request.body().is_end_stream()));
+        && !(matches!(authorization, Ok(true)) || request.body().is_end_stream());
     let request = request.map(|body| Body::new(DrainedBody(body)));
     let response = match authorization {
-        Ok(_) if has_fragment => create_target_error().into_response(),
         Ok(_) => next.run(request).await,
         Err(error) => error.into_response(),
     };
@@ -124,16 +117,18 @@ async fn refuse_departed_member(
     gateway.check_token_member(epoch).await.map(|()| request)
 }
 
-/// Ignoring a query string would make `INV?1` and `INV?2` one reference.
+/// Ignoring a query string would pay a request with `?dry_run=1`.
 async fn refuse_query(request: Request) -> Result<Request, ApiError> {
     match request.uri().query() {
         None => Ok(request),
-        Some(_) => Err(create_target_error()),
+        Some(_) => Err(ErrorCode::InvalidRequest
+            .with_message("the path takes no query string; every field belongs in the body")),
     }
 }
 
-fn create_target_error() -> ApiError {
-    ErrorCode::InvalidRequest.with_message(
-        "the path has a fragment or a query string; in a reference, write a number sign as %23 and a question mark as %3F",
+/// A hub of an earlier release would take 404 to mean that the reference is not paid.
+async fn refuse_reference_in_path() -> ApiError {
+    ErrorCode::Gone.with_message(
+        "a path no longer names a reference, so this says nothing about whether it is paid. Put the reference in the body of POST /v1/payments or POST /v1/lookups",
     )
 }

@@ -1,73 +1,13 @@
 //! Decides from the record whether an order is paid, refused, sent again or given a new id.
 
-use anyhow::Result;
-use morrow_crypto::Digest;
+use anyhow::{Context, Result};
 use morrow_types::{MAX_MEMO_BYTES, TransferId};
 
 use crate::id::{Tag, get_tag};
-use crate::notation::Notation;
 use crate::payment::truncate_digest;
-use crate::similarity::{
-    Similarity, UNNAMED_KEY, confirm_match, create_swap_search, format_similarity_key,
-    swap_day_and_month,
-};
 use crate::spelling::{Resolution, name_entry, resolve_reference};
-use crate::state_file::{CompetingAttempt, Entry, KeyPrefix, Settlement, Tables};
-use crate::{Order, Origin, Reference};
-
-/// Why an order is not paid. Each message continues "reference R".
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum Refusal {
-    #[error(
-        "was submitted with other contents. Restore its receiver, amount, currency and memo, or give a further payment a reference that this key has never used"
-    )]
-    OtherContents,
-    #[error(
-        "has an attempt with other contents, and too few members answer to show its result. Restore its receiver, amount, currency and memo, or run the same command again once that attempt has expired"
-    )]
-    UnresolvedAttempt,
-    #[error(
-        "may be the payment with id {0}, whose spelling release 0.2.0 did not record. Find that payment's reference in your records, and pass it to `morrow reconcile --assume-paid`. Do not pay it under a new reference"
-    )]
-    UnknownSpelling(TransferId),
-    #[error(
-        "is another spelling of the earlier reference {}. Restore the spelling. If it is a further payment, name it with --allow-repeat",
-        describe_reference(.0)
-    )]
-    OtherSpelling(Option<Reference>),
-    #[error(
-        "was paid on network {0}, and a key pays a reference once. Remove it, or give a further payment another reference"
-    )]
-    PaidOnOtherNetwork(Digest),
-    #[error(
-        "was sent to network {0} with an unknown result. Run `morrow reconcile` for that network first"
-    )]
-    UnknownOnOtherNetwork(Digest),
-    #[error(
-        "may be the earlier payment {}, as a spreadsheet rewrites it. If it is a further payment, name it with --allow-repeat",
-        describe_reference(.0)
-    )]
-    Similar(Option<Reference>),
-    #[error(
-        "has another notation than earlier payments with its receiver, amount and currency, such as {}, so a spreadsheet may have rewritten one of them. If it is a further payment, name it with --allow-repeat",
-        describe_reference(.0)
-    )]
-    OtherNotation(Option<Reference>),
-    #[error(
-        "has the contents of an interrupted payment without a reference. Finish that one with --id {0}. If this is a further payment, name it with --allow-repeat"
-    )]
-    Interrupted(TransferId),
-    #[error("has a memo of {0} bytes, above the limit of {MAX_MEMO_BYTES}")]
-    MemoTooLong(usize),
-}
-
-fn describe_reference(reference: &Option<Reference>) -> String {
-    (reference.as_ref()).map_or(
-        "that another state file paid".to_owned(),
-        Reference::to_string,
-    )
-}
+use crate::state_file::{CompetingAttempt, Entry, Settlement, Tables};
+use crate::{Order, Origin, Reference, Refusal};
 
 /// What a record holds for a reference.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +34,17 @@ pub enum Decision {
     Send(Attempt),
 }
 
+impl Decision {
+    /// Returns the tag of the id that pays, or will pay, the order.
+    pub fn get_tag(&self) -> Option<Tag> {
+        match self {
+            Self::Paid(Settlement { id, .. }) | Self::Send(Attempt { id, .. }) => Some(get_tag(id)),
+            Self::New(tag) => Some(*tag),
+            Self::Refused { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Attempt {
     pub id: TransferId,
@@ -105,23 +56,6 @@ pub struct Attempt {
     pub needs_proof: bool,
 }
 
-/// Like [`decide_order`], but also refuses a new notation or a swapped day and month. A spreadsheet
-/// changes all rows of a file alike, so these rules apply only before the first is recorded.
-pub fn check_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
-    let decision = decide_order(tables, order)?;
-    if matches!(decision, Decision::New(_))
-        && order.origin == Origin::Spreadsheet
-        && !order.is_repeat_allowed
-        && let Some(refusal) = find_other_locale(tables, order)?
-    {
-        return Ok(Decision::Refused {
-            refusal,
-            is_final: false,
-        });
-    }
-    Ok(decision)
-}
-
 pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
     let refuse = |refusal, is_final| Ok(Decision::Refused { refusal, is_final });
     if order.payment.memo.len() > MAX_MEMO_BYTES {
@@ -131,10 +65,10 @@ pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
         Resolution::Found(entry, is_exact) => return decide_repeat(tables, order, entry, is_exact),
         Resolution::Unused(tag) => tag,
         Resolution::UnknownSpelling(entry) => {
-            return refuse(Refusal::UnknownSpelling(entry.id), false);
+            return refuse(refuse_unknown_spelling(&entry)?, false);
         }
         Resolution::OtherSpelling { other, own_tag } => {
-            let may_be_same = order.origin == Origin::Spreadsheet || is_ambiguous(&other);
+            let may_be_same = order.origin != Origin::Program || is_ambiguous(&other);
             if may_be_same && !order.is_repeat_allowed {
                 return refuse(Refusal::OtherSpelling(other.reference), false);
             }
@@ -144,18 +78,19 @@ pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
             own_tag
         }
     };
-    match find_repeat(tables, order)? {
+    match find_interrupted_payment(tables, order)? {
         Some(refusal) => refuse(refusal, false),
         None => Ok(Decision::New(tag)),
     }
 }
 
-/// Like [`decide_order`], but records the attempt to send, so it never returns `New`.
+/// Records the attempt to send, so it never returns `New`. `decision` must be the latest result of
+/// [`decide_order`] in this transaction.
 ///
 /// The id is that of the cursor's own slot. The same transaction shows the record to have every
 /// payment of the earlier slots, so a record that is behind only gets an id that has expired.
-pub fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
-    let tag = match decide_order(tables, order)? {
+pub fn record_attempt(tables: &mut Tables, order: &Order, decision: Decision) -> Result<Decision> {
+    let tag = match decision {
         Decision::New(tag) => tag,
         Decision::Send(attempt) if !attempt.is_recorded => {
             let contents = CompetingAttempt {
@@ -175,20 +110,27 @@ pub fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
     };
     let schedule = tables.account.schedule;
     let id = schedule.derive_id(schedule.get_slot(tables.get_cursor().timestamp_ms), &tag);
-    tables.insert_entry(Entry {
+    let row_id = tables.insert_entry(Entry {
         row_id: 0,
         tag,
         reference: Some(order.reference.clone()),
         is_exact: true,
         transfer: None,
-        similarity_key: format_similarity_key(&order.reference),
         network_number: tables.network_number,
         id,
         digest: order.payment.compute_digest(&id),
         fingerprint: Some(order.payment.compute_fingerprint()),
+        field_digests: Some(order.payment.compute_field_digests()),
         needs_proof: false,
         settlement: None,
+        timestamp_ms: None,
     })?;
+    if let Origin::File { created } = order.origin {
+        tables
+            .summary
+            .unfinished_rows
+            .insert(row_id..row_id + 1, created);
+    }
     if order.is_repeat_allowed {
         let digest = hash_interrupted_payment(tables, order);
         tables.summary.interrupted_payments.remove(&digest);
@@ -211,9 +153,9 @@ pub fn find_state(tables: &mut Tables, reference: &Reference) -> Result<Option<R
             ))));
         }
         Resolution::UnknownSpelling(entry) => {
-            return Ok(Some(ReferenceState::Refused(Refusal::UnknownSpelling(
-                entry.id,
-            ))));
+            return Ok(Some(ReferenceState::Refused(refuse_unknown_spelling(
+                &entry,
+            )?)));
         }
         // Release 0.3.0 did not record which spellings it had sent under the attempt's id.
         Resolution::OtherSpelling { other, .. }
@@ -238,11 +180,18 @@ fn decide_repeat(
     entry: Entry,
     is_exact: bool,
 ) -> Result<Decision> {
-    let has_other_contents = entry.digest != order.payment.compute_digest(&entry.id);
-    let refusal =
-        check_network(tables, &entry).or(has_other_contents.then_some(Refusal::OtherContents));
+    if let Some(refusal) = check_network(tables, &entry) {
+        return Ok(Decision::Refused {
+            refusal,
+            is_final: true,
+        });
+    }
+    let refusal = check_contents(&entry, order).or_else(|| match order.origin {
+        Origin::File { created } => tables.describe_entry(&entry).check_repeated_row(created),
+        Origin::Program => None,
+    });
     if let Some(refusal) = refusal {
-        let is_final = entry.settlement.is_some() || refusal != Refusal::OtherContents;
+        let is_final = entry.settlement.is_some();
         return Ok(Decision::Refused { refusal, is_final });
     }
     let Some(settlement) = entry.settlement else {
@@ -257,6 +206,25 @@ fn decide_repeat(
         name_entry(tables, entry, &order.reference, is_exact)?;
     }
     Ok(Decision::Paid(settlement))
+}
+
+fn check_contents(entry: &Entry, order: &Order) -> Option<Refusal> {
+    if entry.digest == order.payment.compute_digest(&entry.id) {
+        return None;
+    }
+    let fields = entry
+        .field_digests
+        .map(|digests| digests.find_differences(&order.payment));
+    let fields = fields.unwrap_or_default();
+    Some(match entry.settlement {
+        Some(settlement) => Refusal::PaidWithOtherContents { settlement, fields },
+        None => Refusal::PendingWithOtherContents(fields),
+    })
+}
+
+fn refuse_unknown_spelling(entry: &Entry) -> Result<Refusal> {
+    let settlement = entry.settlement.context("an attempt has no reference")?;
+    Ok(Refusal::UnknownSpelling(settlement))
 }
 
 /// Sends an order under the id of `other`, the attempt of another spelling. The loser then has a
@@ -297,15 +265,10 @@ fn check_network(tables: &Tables, entry: &Entry) -> Option<Refusal> {
     })
 }
 
-/// Searches for an earlier payment that a new reference may stand for.
-fn find_repeat(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
+/// Searches for a payment without a reference, of release 0.1.0, that a new reference may stand for.
+fn find_interrupted_payment(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
     if order.is_repeat_allowed {
         return Ok(None);
-    }
-    if order.origin == Origin::Spreadsheet
-        && let Some(refusal) = find_similar_payment(tables, order)?
-    {
-        return Ok(Some(refusal));
     }
     let interrupted = &tables.summary.interrupted_payments;
     if interrupted.is_empty() {
@@ -315,113 +278,6 @@ fn find_repeat(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
         .get(&hash_interrupted_payment(tables, order))
         .copied();
     Ok((id.map(TransferId::from_bytes).transpose()?).map(Refusal::Interrupted))
-}
-
-fn find_similar_payment(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
-    let similarity = Similarity::new(&order.reference);
-    let fingerprint = order.payment.compute_fingerprint();
-    for rewriting in &similarity.rewritings {
-        if let Some(refusal) = find_rewriting(tables, fingerprint, rewriting)? {
-            return Ok(Some(refusal));
-        }
-    }
-    // The log has no text, so any equal payment from it may be the original of such a reference.
-    let unnamed_key = similarity.is_rewritable().then_some(UNNAMED_KEY);
-    for key in similarity
-        .search_keys
-        .iter()
-        .map(String::as_str)
-        .chain(unnamed_key)
-    {
-        let is_match = |earlier: &Reference| confirm_match(key, earlier, &order.reference);
-        if let Some(entry) = find_equal_payment(tables, fingerprint, key, is_match)? {
-            return Ok(Some(Refusal::Similar(entry.reference)));
-        }
-    }
-    Ok(None)
-}
-
-/// Searches for an equal payment with the normalized reference `text`.
-pub fn find_rewriting(
-    tables: &mut Tables,
-    fingerprint: i64,
-    text: &str,
-) -> Result<Option<Refusal>> {
-    let entry = tables.get_entry(&tables.account.tag_key.derive_tag(text))?;
-    let entry = entry.filter(|entry| entry.fingerprint.is_none_or(|it| it == fingerprint));
-    Ok(entry.map(|it| Refusal::Similar(it.reference.or_else(|| Some(Reference(text.into()))))))
-}
-
-/// Searches for an equal payment whose reference is the order's in another locale.
-fn find_other_locale(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
-    let (text, fingerprint) = (
-        order.reference.normalize(),
-        order.payment.compute_fingerprint(),
-    );
-    if let Some(entry) = find_other_notation(tables, fingerprint, &text)? {
-        return Ok(Some(Refusal::OtherNotation(entry.reference)));
-    }
-    if let Some((key, is_swapped)) = create_swap_search(&order.reference)
-        && let Some(entry) = find_equal_payment(tables, fingerprint, &key, is_swapped)?
-    {
-        return Ok(Some(Refusal::Similar(entry.reference)));
-    }
-    let mut dates = swap_day_and_month(&text).into_iter();
-    dates
-        .find_map(|it| find_rewriting(tables, fingerprint, &it).transpose())
-        .transpose()
-}
-
-/// Returns an equal payment whose reference may be `text` in another notation, unless an equal
-/// payment has the notation of `text`.
-fn find_other_notation(tables: &mut Tables, fingerprint: i64, text: &str) -> Result<Option<Entry>> {
-    let Some(notation) = Notation::parse(text) else {
-        return Ok(None);
-    };
-    if find_by_key(tables, Some(fingerprint), &notation.key, |_| true)?.is_some() {
-        return Ok(None);
-    }
-    let find_other = |tables: &mut Tables, fingerprint| {
-        let is_other = |entry: &Entry| entry.iter_similarity_keys().all(|it| it != notation.key);
-        let mut keys = notation.list_search_keys().into_iter();
-        keys.find_map(|key| find_by_key(tables, fingerprint, &key, is_other).transpose())
-            .transpose()
-    };
-    let mut entry = find_other(tables, Some(fingerprint))?;
-    // An entry without a fingerprint may equal any order, so one search serves all rows.
-    if entry.is_none() && !tables.searched_notations.contains(&notation.key) {
-        entry = find_other(tables, None)?;
-        (tables.searched_notations).extend(entry.is_none().then_some(notation.key));
-    }
-    Ok(entry)
-}
-
-/// Returns an entry under the similarity key `key` that has `fingerprint` or none, and whose
-/// reference satisfies `is_match` or is unknown.
-fn find_equal_payment(
-    tables: &mut Tables,
-    fingerprint: i64,
-    key: &str,
-    is_match: impl Fn(&Reference) -> bool,
-) -> Result<Option<Entry>> {
-    let is_match = |entry: &Entry| entry.reference.as_ref().is_none_or(&is_match);
-    [Some(fingerprint), None]
-        .into_iter()
-        .find_map(|fingerprint| find_by_key(tables, fingerprint, key, is_match).transpose())
-        .transpose()
-}
-
-fn find_by_key(
-    tables: &mut Tables,
-    fingerprint: Option<i64>,
-    key: &str,
-    is_match: impl Fn(&Entry) -> bool,
-) -> Result<Option<Entry>> {
-    tables.find_entry(KeyPrefix::from_similarity_key(key, fingerprint), |entry| {
-        entry.fingerprint == fingerprint
-            && entry.iter_similarity_keys().any(|it| it == key)
-            && is_match(entry)
-    })
 }
 
 fn hash_interrupted_payment(tables: &Tables, order: &Order) -> [u8; 12] {

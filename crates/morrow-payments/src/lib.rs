@@ -14,30 +14,34 @@
 //! verified, so neither does a damaged one.
 
 mod account;
+mod conflict;
+mod decimal;
 mod decision;
-mod displayed_values;
-mod encoding;
+mod file_payment;
+mod file_rule;
 mod id;
 mod log;
-mod notation;
-mod originals;
 mod payer;
 mod payment;
 mod reference;
 mod run;
-mod similar_rows;
-mod similarity;
 mod spelling;
 mod state_file;
+mod status;
 mod submissions;
+mod timestamp;
 
-pub use decision::{ReferenceState, Refusal};
+pub use conflict::Conflict;
+pub use decimal::{DecimalError, format_amount, parse_decimal_amount};
+pub use decision::ReferenceState;
+pub use file_payment::{Chunk, FilePayment};
 pub use log::{LogImport, LogSpan};
-pub use payer::{Payer, PayerConfig, PaymentStatus, StoredReceipts};
-pub use payment::{Order, Origin, Payment};
+pub use payer::{Payer, PayerConfig, StoredReceipts};
+pub use payment::{FieldSet, Order, Origin, Payment};
 pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
-pub use similar_rows::find_similar_pair;
 pub use state_file::{Settlement, StateFile};
+pub use status::{NextAction, PaymentStatus, ReferenceStatus, Refusal, UnknownResult};
+pub use timestamp::{InvalidTimestamp, Timestamp};
 
 /// Returns a regular expression that is compiled once.
 macro_rules! get_regex {

@@ -5,18 +5,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use morrow_client::{Client, Lookup, ReceiptVerifier};
-use morrow_types::{LogHeader, Receipt, TransferId};
+use anyhow::{Context, Result, bail, ensure};
+use morrow_client::{Client, Lookup, ReceiptVerifier, get_unix_ms};
+use morrow_types::{Height, LogHeader, Receipt};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::decision::find_state;
+use crate::file_payment::SharedFileGuard;
 use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height, record_branch};
-use crate::originals::UnnamedTags;
 use crate::run::{Pass, PaymentRun};
 use crate::submissions::Submissions;
-use crate::{Order, Reference, ReferenceState, Refusal, Settlement, StateFile};
+use crate::{
+    Conflict, Order, Payment, PaymentStatus, Reference, ReferenceState, Refusal, Settlement,
+    StateFile, Timestamp,
+};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 /// A block is overdue this long after two block intervals.
@@ -44,27 +47,6 @@ pub enum StoredReceipts {
     All,
 }
 
-/// What is known about an order.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PaymentStatus {
-    /// The reference is paid, with the order's contents.
-    Paid {
-        /// The one transfer that paid it.
-        settlement: Settlement,
-        /// Whether that was known without sending anything.
-        is_recorded: bool,
-    },
-    /// This order was not paid.
-    Refused(Refusal),
-    /// The order may or may not be paid. Repeating it is safe.
-    Unknown {
-        /// The latest id that the record has for it.
-        id: Option<TransferId>,
-        /// The cause, and how to go on.
-        advice: Arc<str>,
-    },
-}
-
 /// Pays for one key. Any number of tasks can share it, also for the same reference.
 pub struct Payer {
     log: LogReader,
@@ -76,7 +58,6 @@ pub struct Payer {
     stall_ms: AtomicU64,
     /// The highest block in which this payer has paid.
     paid_height: AtomicU64,
-    unnamed_tags: Arc<tokio::sync::Mutex<UnnamedTags>>,
     fetch_permits: Semaphore,
     verifier: Mutex<ReceiptVerifier>,
 }
@@ -92,7 +73,6 @@ impl Payer {
             catch_up: OnceCell::new(),
             stall_ms: AtomicU64::new(0),
             paid_height: AtomicU64::new(0),
-            unnamed_tags: Arc::default(),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             verifier: Mutex::new(client.create_receipt_verifier()),
             log: LogReader::new(
@@ -131,35 +111,48 @@ impl Payer {
 
     /// Returns the status of each order that needs no sending, and sends nothing. Unless the record
     /// shows all of them to be paid, it first calls [`Self::read_log`]. If that fails,
-    /// the remaining orders of this and of later calls have an unknown result. Only this call refuses
-    /// a spreadsheet's reference for its notation, so check a whole file before paying any of it.
-    /// An order with an unknown result is unchecked.
+    /// the remaining orders of this and of later calls have an unknown result. An order with an unknown
+    /// result is unchecked.
     pub async fn check_orders(&self, orders: Arc<[Order]>) -> Result<Vec<Option<PaymentStatus>>> {
-        let mut run = PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts);
+        Ok(self.run_check(orders).await?.statuses)
+    }
+
+    pub(crate) fn create_run(&self, orders: Arc<[Order]>) -> PaymentRun<'_> {
+        PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts)
+    }
+
+    pub(crate) async fn run_check(&self, orders: Arc<[Order]>) -> Result<PaymentRun<'_>> {
+        let mut run = self.create_run(orders);
         if self.catch_up.get() != Some(&Ok(())) {
             run.decide_orders(Pass::Offline).await?;
         }
         if run.has_open_orders() {
             let read_log = async || self.read_log().await.map_err(|error| format!("{error:#}"));
             match self.catch_up.get_or_init(read_log).await {
-                Ok(()) => {
-                    run.decide_orders(Pass::Check).await?;
-                    run.check_originals(&self.unnamed_tags).await?;
-                }
+                Ok(()) => run.decide_orders(Pass::Check).await?,
                 Err(message) => {
                     run.decide_orders(Pass::Offline).await?;
-                    run.report_log_failure(message);
+                    run.report_log_failure(message.clone());
                 }
             }
         }
-        Ok(run.statuses)
+        Ok(run)
     }
 
     /// Pays each order whose reference is not paid yet, and returns each order's status, shortly
     /// after the timeout at the latest. An error is one of the record's file. The call can be
     /// cancelled or repeated at any time.
     pub async fn pay_orders(&self, orders: Arc<[Order]>) -> Result<Vec<PaymentStatus>> {
-        let mut run = PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts);
+        self.run_payment(orders, None).await
+    }
+
+    pub(crate) async fn run_payment(
+        &self,
+        orders: Arc<[Order]>,
+        file_guard: Option<SharedFileGuard>,
+    ) -> Result<Vec<PaymentStatus>> {
+        let mut run = self.create_run(orders);
+        run.file_guard = file_guard;
         let stall = Duration::from_millis(self.stall_ms.load(Ordering::Relaxed));
         let started_at = Instant::now() - stall.min(self.get_timeout());
         run.pay_orders(self.log.timeout_started_at.unwrap_or(started_at))
@@ -175,7 +168,7 @@ impl Payer {
         &self,
         orders: Arc<[Order]>,
     ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
-        let mut run = PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts);
+        let mut run = self.create_run(orders);
         run.receipts.resize(run.statuses.len(), None);
         run.pay_orders(Instant::now()).await?;
         self.raise_paid_height(&run);
@@ -228,6 +221,22 @@ impl Payer {
         Ok(receipt)
     }
 
+    /// Describes the `refusal` of `payment`, with the original's receipt if that arrives by `deadline`.
+    pub async fn describe_conflict(
+        &self,
+        refusal: &Refusal,
+        payment: &Payment,
+        deadline: Instant,
+    ) -> Conflict {
+        let mut conflict = Conflict::from(refusal);
+        if let Some(settlement) = refusal.get_settlement()
+            && let Ok(Ok(receipt)) = timeout_at(deadline, self.fetch_receipt(settlement)).await
+        {
+            conflict.add_receipt(self.log.client.get_network(), &receipt, payment);
+        }
+        conflict
+    }
+
     /// Keeps the record current from now on, and returns the next failure to do so. A service calls
     /// this in a loop, so that no payment has to wait for the log.
     pub async fn follow_log(&self) -> Result<Infallible> {
@@ -276,12 +285,15 @@ impl Payer {
 
     /// Skips the unread blocks that every listed node reports as pruned, on the user's word that no
     /// other copy of the record paid in them, and that the network has lost no block that it has read.
-    /// Returns whether it skipped any. A node's older blocks can end at a gap, which needs another call.
-    pub async fn skip_pruned_blocks(&self) -> Result<bool> {
+    /// Fails unless `first_height` is the first unread one, and returns the first unread height afterwards.
+    /// A node's older blocks can end at a gap, which needs another call.
+    pub async fn skip_pruned_blocks(&self, first_height: Height) -> Result<Height> {
         let state_file = &self.log.state_file;
-        let next_height = state_file
-            .execute(|it| Ok(it.get_cursor().next_height))
-            .await?;
+        let next_height = state_file.get_next_height().await?;
+        ensure!(
+            first_height == next_height,
+            "no block was skipped, because the first unread block is {next_height}, not {first_height}"
+        );
         let height = find_first_height(&self.log.client, next_height).await?;
         let latest = self.log.client.fetch_latest_header().await?;
         record_branch(&self.log.client, state_file, &latest).await?;
@@ -289,7 +301,29 @@ impl Payer {
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));
         }
-        Ok(height > next_height)
+        Ok(height)
+    }
+
+    pub(crate) fn iter_state_files(&self) -> impl Iterator<Item = &StateFile> {
+        std::iter::once(&self.log.state_file)
+    }
+
+    /// Waits for a block from `time` on, and returns the time of the latest one that has been read.
+    pub(crate) async fn wait_for_block_time(&self, time: Timestamp) -> Timestamp {
+        let get_time = |progress: &Progress| {
+            Timestamp(progress.head.map_or(0, |head| head.header.timestamp_ms))
+        };
+        // A time that is in the future by the local clock too is more likely a mistake than an outage.
+        let max_wait = if time.0 > get_unix_ms() {
+            self.get_max_block_gap()
+        } else {
+            self.get_timeout()
+        };
+        let wait = self
+            .log
+            .wait_for_progress(|progress| get_time(progress) >= time);
+        drop(timeout(max_wait, wait).await);
+        get_time(&self.log.watch_progress().borrow())
     }
 
     fn raise_paid_height(&self, run: &PaymentRun) {

@@ -1,9 +1,14 @@
 //! A transfer without its sender and id.
 
+use std::fmt;
+
 use morrow_crypto::{Digest, PublicKey, hash_parts};
 use morrow_types::{Currency, TransferFields, TransferId, TransferRef};
+use serde::{Serialize, Serializer};
 
-use crate::Reference;
+use crate::{Reference, Timestamp};
+
+const FIELD_NAMES: [&str; 4] = ["receiver", "amount", "currency", "memo"];
 
 /// The contents of a payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,8 +41,48 @@ pub struct Order {
 pub enum Origin {
     /// Any difference in the text makes another reference.
     Program,
-    /// A spreadsheet may have rewritten the reference, so one that resembles another is refused.
-    Spreadsheet,
+    /// A spreadsheet or a person may have rewritten the reference. See [`crate::FilePayment`].
+    File {
+        /// When the file was first made. Every rerun has the same time, also after an edit.
+        created: Timestamp,
+    },
+}
+
+/// Some of a payment's fields. In JSON it is an array of their names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FieldSet([bool; 4]);
+
+impl FieldSet {
+    fn iter_names(self) -> impl Iterator<Item = &'static str> {
+        (FIELD_NAMES.into_iter().zip(self.0)).filter_map(|(name, is_set)| is_set.then_some(name))
+    }
+}
+
+impl fmt::Display for FieldSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if *self == Self::default() {
+            return formatter.write_str(&FIELD_NAMES.join(" or "));
+        }
+        formatter.write_str(&Vec::from_iter(self.iter_names()).join(", "))
+    }
+}
+
+impl Serialize for FieldSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter_names())
+    }
+}
+
+/// Four bytes for each field. They only name the fields of a conflict, and decide nothing.
+#[derive(Clone, Copy)]
+pub(crate) struct FieldDigests(pub [u8; 16]);
+
+impl FieldDigests {
+    pub fn find_differences(&self, payment: &Payment) -> FieldSet {
+        let other = payment.compute_field_digests();
+        let [left, right] = [self, &other].map(|digests| digests.0.as_chunks::<4>().0);
+        FieldSet(std::array::from_fn(|index| left[index] != right[index]))
+    }
 }
 
 impl Payment {
@@ -67,6 +112,18 @@ impl Payment {
     /// Returns the digest that binds `id` to these exact contents.
     pub(crate) fn compute_digest(&self, id: &TransferId) -> [u8; 16] {
         truncate_digest(self.hash_contents(id.as_bytes()))
+    }
+
+    pub(crate) fn compute_field_digests(&self) -> FieldDigests {
+        let amount = self.amount.to_le_bytes();
+        let fields: [&[u8]; 4] = [
+            &self.receiver.0,
+            &amount,
+            self.currency.as_bytes(),
+            &self.memo,
+        ];
+        let checksums = fields.map(|bytes| crc32fast::hash(bytes).to_le_bytes());
+        FieldDigests(checksums.as_flattened().as_chunks().0[0])
     }
 
     /// Hashes every field but the memo, which a spreadsheet may rewrite.

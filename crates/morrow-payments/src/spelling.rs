@@ -8,7 +8,6 @@ use anyhow::Result;
 
 use crate::Reference;
 use crate::id::Tag;
-use crate::similarity::format_similarity_key;
 use crate::state_file::{Entry, KeyPrefix, Tables};
 
 pub enum Resolution {
@@ -74,7 +73,6 @@ pub fn name_entry(
 ) -> Result<()> {
     tables.replace_entry(entry, |entry| {
         entry.reference = Some(reference.clone());
-        entry.similarity_key = format_similarity_key(reference);
         (entry.is_exact, entry.transfer) = (is_exact, None);
     })
 }

@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 use tokio_util::bytes::{Buf, BufMut};
 
-pub use self::headers::HeaderFilter;
+use self::headers::HeaderFilter;
 use self::transport::GuardedTransport;
 pub use self::transport::MAX_ANONYMOUS_STREAMS;
 
@@ -38,27 +38,26 @@ pub struct ResetCount(watch::Sender<usize>);
 
 impl ResetCount {
     /// Returns `transport` with a count of its resets. A client of HTTP/1 has none. A read fails
-    /// after a flood of SETTINGS frames. `max_header_bytes` is that of [`HeaderFilter::new`].
+    /// after a flood of SETTINGS frames. `max_header_bytes` must be the server's limit on a header list.
     pub fn attach(
         transport: impl AsyncRead + AsyncWrite + Send + Unpin,
         max_header_bytes: u32,
     ) -> (impl AsyncRead + AsyncWrite + Send + Unpin, Self) {
-        let filter = HeaderFilter::new(max_header_bytes, |_| {});
-        Self::attach_with_access(transport, filter, async {}, || Ok(()))
+        Self::attach_with_access(transport, max_header_bytes, async {}, || Ok(()))
     }
 
     /// As [`Self::attach`], but reading pauses at [`MAX_ANONYMOUS_STREAMS`] until `authentication`
     /// completes, and each read and write fails if `check_access` does.
     pub fn attach_with_access(
         transport: impl AsyncRead + AsyncWrite + Send + Unpin,
-        filter: HeaderFilter,
+        max_header_bytes: u32,
         authentication: impl Future<Output = ()> + Send + 'static,
         check_access: impl Fn() -> io::Result<()> + Send + Unpin,
     ) -> (impl AsyncRead + AsyncWrite + Send + Unpin, Self) {
         let count = watch::Sender::new(0);
         let guarded = GuardedTransport::new(
             transport,
-            filter,
+            HeaderFilter::new(max_header_bytes),
             count.clone(),
             authentication,
             check_access,

@@ -101,7 +101,7 @@ impl fmt::Display for TransferId {
 }
 
 /// An ISO 4217 style code: three letters from A to Z.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Currency([u8; 3]);
 
 impl Currency {

@@ -6,19 +6,19 @@ use rusqlite::{Error, ErrorCode};
 /// The context of every error that damage has caused.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "it is damaged. Replace it with a backup, or move it away and pass --adopt-state once; the log then supplies the payments that it lacks on this network"
+    "it is damaged. Replace it with a backup, or move it away and run `morrow reconcile --adopt-state`; the log then supplies the payments that it lacks on this network"
 )]
 pub struct Damaged;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the network has replaced blocks that the state file has read, as after a restore of all validators, so the file may lack payments and report lost ones. Remove any node that still serves the lost blocks from the list, move the file away, and pass --adopt-state once to rebuild it from the log"
+    "the network has replaced blocks that the state file has read, as after a restore of all validators, so the file may lack payments and report lost ones. Remove any node that still serves the lost blocks from the list, move the file away, and run `morrow reconcile --adopt-state` to rebuild it from the log"
 )]
 pub struct LostBlocks;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the validators cannot confirm that the log still has the blocks that the state file has read, up to height {0}. If the network has lost blocks since, as after a restore of all validators, move the file away and pass --adopt-state once. Otherwise run `morrow reconcile` with an --archive of that height, or with --skip-pruned"
+    "the validators cannot confirm that the log still has the blocks that the state file has read, up to height {0}. If the network has lost blocks since, as after a restore of all validators, move the file away and run `morrow reconcile --adopt-state`. Otherwise run `morrow reconcile` with an --archive of that height, or with --skip-pruned"
 )]
 pub struct UnconfirmedCursor(pub Height);
 

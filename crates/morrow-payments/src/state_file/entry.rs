@@ -3,16 +3,25 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use morrow_crypto::PublicKey;
 use morrow_types::{Height, Receipt, Transfer, TransferId, encode};
 use rusqlite::{Connection, Row};
+use serde::Serialize;
 
 use super::index::Key;
 use crate::Reference;
 use crate::id::{Tag, get_tag};
+use crate::payment::FieldDigests;
+
+/// The first byte of a key by time, and of one by a hash. A tag starts with the UUID's version, 7.
+const TIME_KEY_MARKER: u8 = 0xfe;
+const HASH_KEY_MARKER: u8 = 0xff;
 
 /// Where a verified receipt places a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Settlement {
+    /// The key that paid.
+    pub sender: PublicKey,
     /// The id that was ordered.
     pub id: TransferId,
     /// The block that holds the transfer.
@@ -24,6 +33,7 @@ pub struct Settlement {
 impl From<&Receipt> for Settlement {
     fn from(receipt: &Receipt) -> Self {
         Self {
+            sender: receipt.transfer.to_ref().get_sender(),
             id: receipt.transfer.to_ref().get_id(),
             height: receipt.certified.header.height,
             sequence: receipt.get_sequence(),
@@ -31,7 +41,7 @@ impl From<&Receipt> for Settlement {
     }
 }
 
-/// `schema.sql` describes the fields.
+/// `payments.sql` describes the fields.
 #[derive(Clone)]
 pub struct Entry {
     /// 0 before the entry is inserted.
@@ -40,13 +50,14 @@ pub struct Entry {
     pub reference: Option<Reference>,
     pub is_exact: bool,
     pub transfer: Option<Transfer>,
-    pub similarity_key: Option<String>,
     pub network_number: u32,
     pub id: TransferId,
     pub digest: [u8; 16],
     pub fingerprint: Option<i64>,
+    pub field_digests: Option<FieldDigests>,
     pub needs_proof: bool,
     pub settlement: Option<Settlement>,
+    pub timestamp_ms: Option<u64>,
 }
 
 /// The first half of a key by which several rows can be found. The second half is the row id.
@@ -64,14 +75,28 @@ impl KeyPrefix {
         Self::from_bytes(normalized.as_bytes())
     }
 
-    pub fn from_similarity_key(similarity_key: &str, fingerprint: Option<i64>) -> Self {
-        Self::from_bytes(&encode(&(similarity_key, fingerprint)))
+    /// These keys have the order of the ids' times, so a new one rarely changes another leaf.
+    pub fn from_id_time(created_ms: u64) -> Self {
+        let seconds = u32::try_from(created_ms / 1000).unwrap_or(u32::MAX);
+        let [a, b, c, d] = seconds.to_be_bytes();
+        Self([TIME_KEY_MARKER, a, b, c, d])
     }
 
-    /// A tag starts with the UUID's version, 7, so no tag has such a prefix.
+    pub(super) fn is_time_key(key: &Key) -> bool {
+        key[0] == TIME_KEY_MARKER
+    }
+
+    pub(super) fn is_tag_key(key: &Key) -> bool {
+        key[0] < TIME_KEY_MARKER
+    }
+
     fn from_bytes(bytes: &[u8]) -> Self {
         let [a, b, c, d] = crc32fast::hash(bytes).to_le_bytes();
-        Self([0xff, a, b, c, d])
+        Self([HASH_KEY_MARKER, a, b, c, d])
+    }
+
+    pub(super) fn starts_key(self, key: &Key) -> bool {
+        key.starts_with(&self.0)
     }
 
     pub(super) fn to_key(self, row_id: u64) -> Key {
@@ -88,38 +113,39 @@ impl Entry {
         get_tag(&self.id) != self.tag
     }
 
-    pub fn iter_similarity_keys(&self) -> impl Iterator<Item = &str> {
-        self.similarity_key.iter().flat_map(|keys| keys.split('\n'))
-    }
-
     pub(super) fn iter_keys(&self) -> impl Iterator<Item = Key> {
         let by_id = self
             .has_random_id()
             .then(|| KeyPrefix::from_random_id(&self.id));
         let by_reference = (by_id.and(self.reference.as_ref()))
             .map(|reference| KeyPrefix::from_normalized_reference(&reference.normalize()));
-        let by_similarity = (self.iter_similarity_keys())
-            .map(|key| KeyPrefix::from_similarity_key(key, self.fingerprint));
-        let prefixes = by_id.into_iter().chain(by_reference).chain(by_similarity);
+        let by_time = KeyPrefix::from_id_time(self.id.get_created_ms());
+        let prefixes = by_id.into_iter().chain(by_reference).chain([by_time]);
         (prefixes.map(|prefix| prefix.to_key(self.row_id))).chain([self.tag])
     }
 
     /// Returns the rows in `row_ids` that exist and have a correct checksum, in ascending order.
-    pub(super) fn read_rows(connection: &Connection, row_ids: Range<u64>) -> Result<Vec<Self>> {
+    pub(super) fn read_rows(
+        connection: &Connection,
+        sender: PublicKey,
+        row_ids: Range<u64>,
+    ) -> Result<Vec<Self>> {
         let mut query = connection.prepare_cached(
-            "SELECT tag, reference, similarity_key, network, id, digest, fingerprint, needs_proof,
-             height, sequence, is_exact, transfer, checksum, row_id
+            "SELECT tag, reference, network, id, digest, fingerprint, needs_proof, height, sequence,
+             is_exact, transfer, field_digests, timestamp_ms, row_id, checksum
              FROM payments WHERE row_id >= ? AND row_id < ? ORDER BY row_id",
         )?;
         let decode = |row: &Row| {
-            let transfer = row.get::<_, Option<Vec<u8>>>(11)?;
+            let transfer = row.get::<_, Option<Vec<u8>>>(10)?;
             let entry = Self {
                 row_id: row.get(13)?,
-                is_exact: row.get(10)?,
+                is_exact: row.get(9)?,
                 transfer: transfer.map(|it| Transfer::decode(it.into())).transpose()?,
-                ..Self::decode_common_columns(row)?
+                field_digests: row.get::<_, Option<_>>(11)?.map(FieldDigests),
+                timestamp_ms: row.get(12)?,
+                ..Self::decode_common_columns(row, sender)?
             };
-            anyhow::Ok((entry.compute_checksum() == row.get::<_, u32>(12)?).then_some(entry))
+            anyhow::Ok((entry.compute_checksum() == row.get::<_, u32>(14)?).then_some(entry))
         };
         let mut rows = query.query([row_ids.start, row_ids.end])?;
         let mut entries = Vec::with_capacity((row_ids.end - row_ids.start) as usize);
@@ -131,27 +157,29 @@ impl Entry {
         Ok(entries)
     }
 
-    /// Decodes the first ten columns of [`Self::read_rows`], which format 3 has too.
-    pub(super) fn decode_common_columns(row: &Row) -> Result<Self> {
-        let id = TransferId::from_bytes(row.get(4)?)?;
-        let position = Option::zip(row.get(8)?, row.get(9)?);
+    /// Decodes the first nine columns of [`Self::read_rows`], which every format since 3 has.
+    pub(super) fn decode_common_columns(row: &Row, sender: PublicKey) -> Result<Self> {
+        let id = TransferId::from_bytes(row.get(3)?)?;
+        let position = Option::zip(row.get(7)?, row.get(8)?);
         Ok(Self {
             row_id: 0,
             tag: row.get(0)?,
             reference: row.get::<_, Option<_>>(1)?.map(Reference),
             is_exact: false,
             transfer: None,
-            similarity_key: row.get(2)?,
-            network_number: row.get(3)?,
+            network_number: row.get(2)?,
             id,
-            digest: row.get(5)?,
-            fingerprint: row.get(6)?,
-            needs_proof: row.get(7)?,
+            digest: row.get(4)?,
+            fingerprint: row.get(5)?,
+            field_digests: None,
+            needs_proof: row.get(6)?,
             settlement: position.map(|(height, sequence)| Settlement {
+                sender,
                 id,
                 height: Height(height),
                 sequence,
             }),
+            timestamp_ms: None,
         })
     }
 
@@ -159,7 +187,7 @@ impl Entry {
     /// back the whole transaction.
     pub(super) fn insert_row(&self, connection: &Connection) -> Result<()> {
         let statement =
-            "INSERT OR FAIL INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+            "INSERT OR FAIL INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
         let (height, sequence) = self.get_position().unzip();
         connection.prepare_cached(statement)?.execute((
             self.row_id,
@@ -167,29 +195,36 @@ impl Entry {
             self.reference.as_ref().map(Reference::as_str),
             self.is_exact,
             self.transfer.as_ref().map(|it| it.to_ref().as_bytes()),
-            &self.similarity_key,
             self.network_number,
             self.id.as_bytes(),
             self.digest,
             self.fingerprint,
+            self.field_digests.map(|digests| digests.0),
             self.needs_proof,
             height,
             sequence,
+            self.timestamp_ms,
             self.compute_checksum(),
         ))?;
         Ok(())
     }
 
     pub(super) fn write_settlement(&self, connection: &Connection) -> Result<()> {
-        let statement =
-            "UPDATE OR FAIL payments SET height = ?, sequence = ?, checksum = ? WHERE row_id = ?";
+        let statement = "UPDATE OR FAIL payments
+            SET height = ?, sequence = ?, timestamp_ms = ?, checksum = ? WHERE row_id = ?";
         let (height, sequence) = self.get_position().unzip();
-        let values = (height, sequence, self.compute_checksum(), self.row_id);
+        let values = (
+            height,
+            sequence,
+            self.timestamp_ms,
+            self.compute_checksum(),
+            self.row_id,
+        );
         connection.prepare_cached(statement)?.execute(values)?;
         Ok(())
     }
 
-    fn get_position(&self) -> Option<(u64, u64)> {
+    pub(super) fn get_position(&self) -> Option<(u64, u64)> {
         self.settlement.map(|it| (it.height.0, it.sequence))
     }
 
@@ -200,13 +235,14 @@ impl Entry {
             self.reference.as_ref().map(Reference::as_str),
             self.is_exact,
             &self.transfer,
-            &self.similarity_key,
             self.network_number,
             self.id.as_bytes(),
             self.digest,
             self.fingerprint,
+            self.field_digests.map(|digests| digests.0),
             self.needs_proof,
             self.get_position(),
+            self.timestamp_ms,
         )))
     }
 }

@@ -24,8 +24,8 @@ use super::summary::Summary;
 use super::{Tables, migration};
 use crate::account::Account;
 
-/// Versions 1 and 2 are JSON lines. Version 3 has no checksums, and version 4 has fewer index keys.
-const FORMAT_VERSION: u32 = 5;
+/// Versions 1 and 2 are JSON lines. Version 3 has no checksums, and versions 4 and 5 have no block times.
+const FORMAT_VERSION: u32 = 6;
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
 /// Replaces [`APPLICATION_ID`] from the first open to the last close.
 const OPEN_APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
@@ -91,6 +91,7 @@ pub(super) fn create_tables(connection: &Connection, summary: &Summary) -> Resul
     connection.pragma_update(None, "application_id", APPLICATION_ID)?;
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     connection.execute_batch(include_str!("schema.sql"))?;
+    connection.execute_batch(include_str!("payments.sql"))?;
     connection.execute("INSERT INTO account VALUES (x'', 0, 0)", ())?;
     summary.write_row(connection)
 }
@@ -111,7 +112,8 @@ impl Database {
         if !path.try_exists()? {
             ensure!(
                 is_adopted,
-                "it is missing. Name it with --state, or pass --adopt-state once to rebuild it from this network's log. You then confirm that the key has paid on no other network"
+                "it is missing. Name it with --state, or rebuild it from this network's log with `morrow reconcile --adopt-state {}`. You then confirm that the key has paid on no other network",
+                account.network.id
             );
             let mut summary = Summary::new(account.sender);
             summary.may_lack_random_ids = true;
@@ -130,7 +132,7 @@ impl Database {
         let connection = connect(&real_path)?;
         let version = read_format_version(&connection)?;
         ensure!(
-            version >= FORMAT_VERSION || (version == 4 && is_alone),
+            version >= FORMAT_VERSION || (version >= 4 && is_alone),
             "an older release is using it. Stop that process, so that the file can be converted"
         );
         ensure!(
@@ -139,28 +141,27 @@ impl Database {
         );
         let mut file = Self {
             connection,
-            index: Index::without_cache_limit(),
+            index: Index::default(),
             checkpointer: None,
             _directory: SyncOnDrop(File::open(real_path.with_file_name(""))?),
             lock,
         };
         enable_write_ahead_log(&file.connection)?;
+        if version < FORMAT_VERSION {
+            tracing::info!("converting {}", path.display());
+            let transaction = file
+                .connection
+                .transaction_with_behavior(TransactionBehavior::Immediate)?;
+            migration::migrate_in_place(&transaction, account, version)?;
+            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+            transaction.commit()?;
+        }
         let migrated_paths = file.run_transaction(account, |tables| {
-            if version == 4 {
-                tracing::info!("converting {}", path.display());
-                migration::migrate_format_4(tables)?;
-                tables
-                    .connection
-                    .pragma_update(None, "user_version", FORMAT_VERSION)?;
-            }
             tables
                 .connection
                 .pragma_update(None, "application_id", OPEN_APPLICATION_ID)?;
-            if let Some(marker) = &mut tables.summary.network_marker {
-                marker.update_path(path)?;
-            }
             if is_adopted {
-                tables.adopt_network()?;
+                tables.adopt_network();
             }
             if is_alone {
                 migration::copy_pending_files(path, tables)
@@ -168,8 +169,6 @@ impl Database {
                 Ok(Vec::new())
             }
         })?;
-        // Only a conversion needs every node in memory.
-        file.index = Index::default();
         migrated_paths.iter().try_for_each(fs::remove_file)?;
         if is_alone && run_checkpoint(&file.connection) {
             file.lock.set_len(1)?;

@@ -7,7 +7,6 @@ use morrow_types::{Height, Receipt, TransferId};
 
 use super::{Entry, KeyPrefix, Settlement, Tables};
 use crate::id::get_tag;
-use crate::similarity::{UNNAMED_KEY, format_similarity_key};
 use crate::{Payment, Reference};
 
 impl Tables<'_> {
@@ -72,7 +71,7 @@ impl Tables<'_> {
         };
         let reference = Reference(text);
         self.replace_entry(entry, |entry| {
-            entry.similarity_key = format_similarity_key(&reference);
+            entry.field_digests = None;
             (entry.reference, entry.is_exact) = (Some(reference), true);
             (entry.digest, entry.fingerprint) = (attempt.digest, Some(attempt.fingerprint));
         })
@@ -148,17 +147,18 @@ impl Tables<'_> {
             reference: None,
             is_exact: false,
             transfer: Some(receipt.transfer.clone()),
-            similarity_key: Some(UNNAMED_KEY.to_owned()),
             network_number: self.network_number,
             id,
             digest,
             fingerprint: Some(payment.compute_fingerprint()),
+            field_digests: Some(payment.compute_field_digests()),
             needs_proof: false,
             settlement: Some(settlement),
+            timestamp_ms: Some(receipt.certified.header.timestamp_ms),
         };
         match entry {
             Some(entry) => self.settle_entry(entry, unnamed, receipt)?,
-            None => self.insert_entry(unnamed)?,
+            None => _ = self.insert_entry(unnamed)?,
         }
         Ok(is_new)
     }
@@ -187,7 +187,7 @@ impl Tables<'_> {
                 && !entry.has_random_id()
                 && is_signed_for(entry.reference.as_ref()));
         if is_attempted && is_exact {
-            return self.settle_attempt(entry, receipt.into());
+            return self.settle_attempt(entry, receipt);
         }
         self.remove_entry(&entry)?;
         // No other spelling has a random id, and only an earlier release's attempt lacks a spelling.
@@ -196,9 +196,9 @@ impl Tables<'_> {
             || (!entry.is_exact && is_signed_for(None));
         if entry.reference.is_some() && is_own_transfer {
             (paid.tag, paid.is_exact, paid.transfer) = (entry.tag, is_exact, None);
-            (paid.reference, paid.similarity_key) = (entry.reference, entry.similarity_key);
+            paid.reference = entry.reference;
         }
-        self.insert_entry(paid)
+        self.insert_entry(paid).map(drop)
     }
 
     /// Returns the entry of the reference that `id` pays.

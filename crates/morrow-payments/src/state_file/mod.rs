@@ -5,10 +5,11 @@ mod checkpointer;
 mod damage;
 mod entry;
 mod file;
+mod history;
 mod index;
 mod log_updates;
 mod migration;
-mod network_marker;
+mod overrides;
 mod read_ahead;
 mod receipts;
 mod summary;
@@ -16,28 +17,29 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 pub(crate) use damage::{TransactionError, UnconfirmedCursor};
 pub use entry::Settlement;
 pub(crate) use entry::{Entry, KeyPrefix};
 use file::Database;
+pub(crate) use history::HistoryScan;
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_types::{LogHeader, Network, Receipt};
-use network_marker::NetworkMarker;
+use morrow_types::{Height, LogHeader, Network, Receipt};
+
 pub(crate) use summary::{CompetingAttempt, find_branch_end};
 use summary::{NetworkState, Summary};
 pub(crate) use tables::Tables;
 use tokio::sync::{oneshot, watch};
 
 use crate::account::Account;
-use crate::spelling::{Resolution, name_entry, resolve_reference};
-use crate::{LogSpan, Reference};
+use crate::{LogSpan, Reference, Timestamp};
 
 /// The most jobs that share one commit.
 const MAX_JOBS_PER_COMMIT: usize = 4096;
@@ -71,16 +73,10 @@ impl Drop for JoinOnDrop {
 }
 
 impl StateFile {
-    /// Creates the record of a key that was generated just now, and beside it a file with the
-    /// extension `network` that will name the network of its first use. Fails if `path` exists.
+    /// Creates the state file of a key that was generated just now. Fails if `path` exists.
     pub fn create(path: &Path, sender: &PublicKey) -> Result<()> {
-        let create = || {
-            ensure!(!path.try_exists()?, "it exists");
-            let mut summary = Summary::new(*sender);
-            summary.network_marker = Some(NetworkMarker::create(path, *sender)?);
-            file::create_database(path, &summary)
-        };
-        create().with_context(|| format!("cannot create state file {}", path.display()))
+        file::create_database(path, &Summary::new(*sender))
+            .with_context(|| format!("cannot create state file {}", path.display()))
     }
 
     /// Opens the record of `key` for payments on `network`, and migrates an older format.
@@ -129,6 +125,12 @@ impl StateFile {
         self.execute(|tables| tables.get_paid_count()).await
     }
 
+    /// Returns the height of the first block that the file has not read.
+    pub async fn get_next_height(&self) -> Result<Height> {
+        self.execute(|tables| Ok(tables.get_cursor().next_height))
+            .await
+    }
+
     /// Returns whether the file itself names the network on which it pays.
     pub async fn has_network(&self) -> Result<bool> {
         self.execute(|tables| Ok(tables.summary.current_network.is_some()))
@@ -141,24 +143,10 @@ impl StateFile {
         (self.failed_at.borrow()).is_some_and(|it| it.elapsed() < RECENT_FAILURE_DURATION)
     }
 
-    /// Allows payments on this network, on the user's word that the record has every payment of
-    /// the networks that it used before.
-    pub async fn switch_network(&self) -> Result<()> {
-        self.execute(|tables| {
-            tables.adopt_network()?;
-            tables.set_current_network(tables.account.network.id)
-        })
-        .await
-    }
-
-    /// Allows payments although the log has transfers of the key whose random ids the record lacks,
-    /// on the user's word that they paid no reference.
-    pub async fn ignore_unknown_ids(&self) -> Result<()> {
-        self.execute(|tables| {
-            tables.summary.may_lack_random_ids = false;
-            Ok(())
-        })
-        .await
+    /// Returns the creation times of the files that have sent a row, and that no run has finished.
+    pub async fn list_unfinished_files(&self) -> Result<BTreeSet<Timestamp>> {
+        self.execute(|tables| Ok(tables.list_unfinished_files()))
+            .await
     }
 
     /// Sets whether every process that reads this network's log into the file stores the receipts.
@@ -207,40 +195,6 @@ impl StateFile {
             Ok(is_new)
         })
         .await
-    }
-
-    /// Forgets the attempt at `reference`, on the user's word that its id was not and will not be
-    /// ordered. Fails if the reference is paid or has no attempt.
-    pub async fn forget_attempt(&self, reference: Reference) -> Result<()> {
-        let message = format!("reference {reference} has no attempt with an unknown result");
-        let is_removed = self.execute(move |tables| match resolve_reference(tables, &reference)? {
-            Resolution::Found(entry, _) if entry.settlement.is_none() => {
-                tables.forget_attempt(entry).map(|()| true)
-            }
-            Resolution::OtherSpelling { other, .. } if other.settlement.is_none() => {
-                let attempts = tables
-                    .summary
-                    .competing_attempts
-                    .get_mut(other.id.as_bytes());
-                Ok(attempts.is_some_and(|it| it.remove(reference.as_str()).is_some()))
-            }
-            _ => Ok(false),
-        });
-        is_removed.await?.then_some(()).context(message)
-    }
-
-    /// Names a payment of unknown spelling, on the user's word that it paid exactly `reference`.
-    /// Fails if the reference has neither such a payment nor one of its own.
-    pub async fn confirm_spelling(&self, reference: Reference) -> Result<()> {
-        let message = format!("reference {reference} matches no payment of unknown spelling");
-        let is_paid = self.execute(move |tables| match resolve_reference(tables, &reference)? {
-            Resolution::UnknownSpelling(entry) => {
-                name_entry(tables, entry, &reference, false).map(|()| true)
-            }
-            Resolution::Found(entry, _) => Ok(entry.settlement.is_some()),
-            _ => Ok(false),
-        });
-        is_paid.await?.then_some(()).context(message)
     }
 
     /// Removes the attempts that are proven to have expired, and returns the references whose

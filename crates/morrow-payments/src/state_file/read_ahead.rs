@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
+use morrow_crypto::PublicKey;
 use rusqlite::Connection;
 
 use super::Entry;
@@ -34,10 +35,15 @@ impl ReadAhead {
     }
 
     /// Returns the predicted entry if it has `tag`. Only its checksum is verified.
-    pub fn take_entry(&mut self, connection: &Connection, tag: &Tag) -> Result<Option<Entry>> {
+    pub fn take_entry(
+        &mut self,
+        connection: &Connection,
+        sender: PublicKey,
+        tag: &Tag,
+    ) -> Result<Option<Entry>> {
         if self.entries.is_empty() && self.row_count > 0 {
             let row_ids = self.next_row_id..self.next_row_id + self.row_count;
-            self.entries = Entry::read_rows(connection, row_ids)?.into();
+            self.entries = Entry::read_rows(connection, sender, row_ids)?.into();
         }
         let entry = self.entries.pop_front_if(|entry| entry.tag == *tag);
         if let Some(entry) = &entry {

@@ -8,12 +8,12 @@ use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{BranchPosition, Height, LogHeader, RecoveryHistory};
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 use rusqlite::Connection;
 
 use super::damage::{UnconfirmedCursor, create_damage_error};
 use super::index::IndexRoot;
-use super::network_marker::NetworkMarker;
+use crate::Timestamp;
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
 /// gateway too.
@@ -26,9 +26,6 @@ pub(super) const HAS_LOST_BLOCKS: u32 = 4;
 pub(super) const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
 /// The file's gateway stores no receipts, so it needs none of another copy's payments either.
 pub(super) const OMITS_RECEIPTS: u32 = 16;
-
-/// Starts a row in which the fields with `borsh(skip)` precede the others. Format 4 lacks them.
-const EXTENSION_PREFIX: &[u8] = b"morrow/summary/5";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -48,14 +45,10 @@ pub struct Summary {
     /// Migrated `.pending` files: the ids of single payments without a reference, by their contents.
     pub interrupted_payments: BTreeMap<[u8; 12], [u8; 16]>,
     /// The spellings that were sent under the id of another spelling's attempt, by that id.
-    #[borsh(skip)]
     pub competing_attempts: BTreeMap<[u8; 16], BTreeMap<Box<str>, CompetingAttempt>>,
-    /// Present from `StateFile::create` until the file has a network.
-    #[borsh(
-        serialize_with = "morrow_types::serialize_extension",
-        deserialize_with = "morrow_types::deserialize_extension"
-    )]
-    pub(super) network_marker: Option<NetworkMarker>,
+    /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
+    #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
+    pub unfinished_rows: RangeMap<u64, Timestamp>,
 }
 
 /// The fields in which a spelling's attempt differs from the entry whose id it shares.
@@ -78,7 +71,6 @@ pub struct NetworkState {
     pub(super) blocks_since_timestamp: u32,
     /// A transfer of the key whose random id the file lacks.
     pub unknown_id: Option<[u8; 16]>,
-    #[borsh(skip)]
     pub anchors: Anchors,
 }
 
@@ -305,11 +297,16 @@ impl Summary {
             may_lack_random_ids: false,
             interrupted_payments: BTreeMap::new(),
             competing_attempts: BTreeMap::new(),
-            network_marker: None,
+            unfinished_rows: RangeMap::new(),
         }
     }
 
     pub(super) fn read_row(connection: &Connection) -> Result<Self> {
+        Ok(borsh::from_slice(&Self::read_bytes(connection)?)?)
+    }
+
+    /// Returns the verified encoding, in any format since 4.
+    pub(super) fn read_bytes(connection: &Connection) -> Result<Vec<u8>> {
         let query = "SELECT summary, checksum, is_damaged FROM account";
         let (bytes, checksum, is_damaged): (Vec<u8>, u32, bool) =
             (connection.prepare_cached(query)?).query_one((), |row| row.try_into())?;
@@ -317,22 +314,12 @@ impl Summary {
             let cause = "its summary has a wrong checksum, or records earlier damage";
             return Err(create_damage_error(cause.to_owned()));
         }
-        let Some(fields) = bytes.strip_prefix(EXTENSION_PREFIX) else {
-            return Ok(borsh::from_slice(&bytes)?);
-        };
-        let (anchors, attempts, mut summary): (Vec<Anchors>, _, Self) = borsh::from_slice(fields)?;
-        summary.competing_attempts = attempts;
-        for (network, anchors) in summary.networks.iter_mut().zip(anchors) {
-            network.anchors = anchors;
-        }
-        Ok(summary)
+        Ok(bytes)
     }
 
     /// Writes nothing if the row is unchanged, so that a reading transaction needs no sync.
     pub(super) fn write_row(&self, connection: &Connection) -> Result<()> {
-        let anchors = Vec::from_iter(self.networks.iter().map(|it| &it.anchors));
-        let mut bytes = EXTENSION_PREFIX.to_vec();
-        (anchors, &self.competing_attempts, self).serialize(&mut bytes)?;
+        let bytes = borsh::to_vec(self)?;
         let statement =
             "UPDATE OR FAIL account SET summary = ?1, checksum = ?2 WHERE summary != ?1";
         (connection.prepare_cached(statement)?).execute((&bytes, crc32fast::hash(&bytes)))?;
@@ -347,4 +334,13 @@ fn encode_rows<W: io::Write>(rows: &RangeSet<u64>, writer: &mut W) -> io::Result
 fn decode_rows<R: io::Read>(reader: &mut R) -> io::Result<RangeSet<u64>> {
     let ranges = Vec::<Range<u64>>::deserialize_reader(reader)?.into_iter();
     Ok(ranges.filter(|range| !range.is_empty()).collect())
+}
+
+fn encode_files<W: io::Write>(rows: &RangeMap<u64, Timestamp>, writer: &mut W) -> io::Result<()> {
+    Vec::from_iter(rows.iter()).serialize(writer)
+}
+
+fn decode_files<R: io::Read>(reader: &mut R) -> io::Result<RangeMap<u64, Timestamp>> {
+    let ranges = Vec::<(Range<u64>, Timestamp)>::deserialize_reader(reader)?.into_iter();
+    Ok(ranges.filter(|(range, _)| !range.is_empty()).collect())
 }

@@ -1,14 +1,14 @@
 //! Verified access to the entries, inside one transaction.
 
-use std::collections::HashSet;
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
-use morrow_types::Height;
+use morrow_types::{Height, Receipt};
 use rusqlite::Connection;
 
 use super::damage::{LostBlocks, create_damage_error};
-use super::entry::{Entry, KeyPrefix, Settlement};
+use super::entry::{Entry, KeyPrefix};
 use super::index::{Index, Key};
 use super::read_ahead::ReadAhead;
 use super::summary::{Anchors, HAS_LOST_BLOCKS, NetworkState, Summary};
@@ -21,8 +21,6 @@ pub struct Tables<'a> {
     pub summary: Summary,
     /// The number of the account's network.
     pub network_number: u32,
-    /// The keys of the notations that no entry without a fingerprint can be converted to.
-    pub searched_notations: HashSet<String>,
     index: &'a mut Index,
     /// What this transaction adds to `paid_count`, by network number.
     paid_count_changes: Vec<i64>,
@@ -44,7 +42,6 @@ impl<'a> Tables<'a> {
             paid_count_changes: vec![0; summary.networks.len()],
             summary,
             network_number: 0,
-            searched_notations: HashSet::new(),
             index,
             read_ahead: ReadAhead::default(),
         };
@@ -115,7 +112,9 @@ impl<'a> Tables<'a> {
 
     /// Returns the entry of `tag`. An expired attempt is removed instead.
     pub fn get_entry(&mut self, tag: &Tag) -> Result<Option<Entry>> {
-        let predicted = self.read_ahead.take_entry(self.connection, tag)?;
+        let predicted = self
+            .read_ahead
+            .take_entry(self.connection, self.account.sender, tag)?;
         let mut entry = predicted.filter(|entry| self.matches_summary(entry));
         if entry.is_none() {
             if let Some((key, row_id)) = self.index.find_next(self.connection, tag)?
@@ -148,25 +147,28 @@ impl<'a> Tables<'a> {
 
     /// Iterates over the entries that are indexed under `prefix`. The caller must stop at an error.
     pub fn iter_entries(&mut self, prefix: KeyPrefix) -> impl Iterator<Item = Result<Entry>> {
-        self.iter_entries_from(prefix, 0)
+        let mut next_row_id = 0;
+        std::iter::from_fn(move || {
+            let key = prefix.to_key(next_row_id);
+            let entry = self
+                .find_next_entry(&key, |next| prefix.starts_key(next))
+                .transpose()?;
+            Some(entry.inspect(|entry| next_row_id = entry.row_id + 1))
+        })
     }
 
-    /// Like [`Self::iter_entries`], in ascending order from `first_row_id`.
-    pub fn iter_entries_from(
+    /// Returns the entry of the first key at or after `key`, if that one `is_in_range`.
+    pub(super) fn find_next_entry(
         &mut self,
-        prefix: KeyPrefix,
-        first_row_id: u64,
-    ) -> impl Iterator<Item = Result<Entry>> {
-        let mut next_key = prefix.to_key(first_row_id);
-        std::iter::from_fn(
-            move || match self.index.find_next(self.connection, &next_key) {
-                Ok(Some((key, row_id))) if key == prefix.to_key(row_id) => {
-                    next_key = prefix.to_key(row_id + 1);
-                    Some(self.read_indexed_entry(key, row_id))
-                }
-                result => result.err().map(Err),
-            },
-        )
+        key: &Key,
+        is_in_range: impl Fn(&Key) -> bool,
+    ) -> Result<Option<Entry>> {
+        match self.index.find_next(self.connection, key)? {
+            Some((key, row_id)) if is_in_range(&key) => {
+                self.read_indexed_entry(key, row_id).map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Runs `job`, which may add attempts. If it returns `None`, they are removed again. No other job
@@ -205,8 +207,8 @@ impl<'a> Tables<'a> {
             && *range.end() < self.get_network(self.network_number).timestamp_ms
     }
 
-    /// Adds `entry` as a new row. No other entry may have its tag.
-    pub fn insert_entry(&mut self, mut entry: Entry) -> Result<()> {
+    /// Adds `entry` as a new row, and returns its row id. No other entry may have its tag.
+    pub fn insert_entry(&mut self, mut entry: Entry) -> Result<u64> {
         entry.row_id = self.summary.next_row_id;
         self.summary.next_row_id += 1;
         entry.insert_row(self.connection)?;
@@ -218,7 +220,7 @@ impl<'a> Tables<'a> {
             Some(_) => self.paid_count_changes[entry.network_number as usize] += 1,
             None => (self.summary.attempt_rows).insert(entry.row_id..entry.row_id + 1),
         }
-        Ok(())
+        Ok(entry.row_id)
     }
 
     pub fn remove_entry(&mut self, entry: &Entry) -> Result<()> {
@@ -241,23 +243,25 @@ impl<'a> Tables<'a> {
             Some(_) => self.paid_count_changes[entry.network_number as usize] -= 1,
             None => (self.summary.attempt_rows).remove(entry.row_id..entry.row_id + 1),
         }
+        (self.summary.unfinished_rows).remove(entry.row_id..entry.row_id + 1);
         Ok(())
     }
 
     pub fn replace_entry(&mut self, mut entry: Entry, edit: impl FnOnce(&mut Entry)) -> Result<()> {
+        let unfinished_file = self.summary.unfinished_rows.get(&entry.row_id).copied();
         self.remove_entry(&entry)?;
         edit(&mut entry);
-        self.insert_entry(entry)
+        let row_id = self.insert_entry(entry)?;
+        (self.summary.unfinished_rows)
+            .extend(unfinished_file.map(|created| (row_id..row_id + 1, created)));
+        Ok(())
     }
 
     /// Records that the attempt `entry` was ordered as it is.
-    pub(super) fn settle_attempt(
-        &mut self,
-        mut entry: Entry,
-        settlement: Settlement,
-    ) -> Result<()> {
+    pub(super) fn settle_attempt(&mut self, mut entry: Entry, receipt: &Receipt) -> Result<()> {
         self.read_ahead.discard_row(entry.row_id);
-        entry.settlement = Some(settlement);
+        entry.settlement = Some(receipt.into());
+        entry.timestamp_ms = Some(receipt.certified.header.timestamp_ms);
         (self.summary.attempt_rows).remove(entry.row_id..entry.row_id + 1);
         self.paid_count_changes[entry.network_number as usize] += 1;
         entry.write_settlement(self.connection)
@@ -275,10 +279,22 @@ impl<'a> Tables<'a> {
     }
 
     pub(super) fn read_entry(&self, row_id: u64) -> Result<Entry> {
-        let describe = || format!("row {row_id} is missing, is stale or has a wrong checksum");
-        let entry = Entry::read_rows(self.connection, row_id..row_id + 1)?.pop();
-        (entry.filter(|entry| self.matches_summary(entry)))
-            .ok_or_else(|| create_damage_error(describe()))
+        Ok(self.read_entries(row_id..row_id + 1)?.remove(0))
+    }
+
+    /// Fails unless each of `row_ids` has an intact row.
+    pub(super) fn read_entries(&self, row_ids: Range<u64>) -> Result<Vec<Entry>> {
+        let entries = Entry::read_rows(self.connection, self.account.sender, row_ids.clone())?;
+        for (index, row_id) in row_ids.enumerate() {
+            if !(entries.get(index))
+                .is_some_and(|it| it.row_id == row_id && self.matches_summary(it))
+            {
+                return Err(create_damage_error(format!(
+                    "row {row_id} is missing, is stale or has a wrong checksum"
+                )));
+            }
+        }
+        Ok(entries)
     }
 
     /// An intact row can still come from another version of the file than the summary.

@@ -45,15 +45,11 @@ pub struct HeaderFilter {
 }
 
 impl HeaderFilter {
-    /// `max_header_bytes` must be the server's limit on a header list. `inspect_path` gets each
-    /// `:path` before the server does, and may edit it.
-    pub fn new(
-        max_header_bytes: u32,
-        inspect_path: impl FnMut(&mut [u8]) + Send + 'static,
-    ) -> Self {
+    /// `max_header_bytes` must be the server's limit on a header list.
+    pub fn new(max_header_bytes: u32) -> Self {
         Self {
             scanner: FrameScanner::default(),
-            decoder: HeaderDecoder::new(max_header_bytes as usize, Box::new(inspect_path)),
+            decoder: HeaderDecoder::new(max_header_bytes as usize),
             max_block_bytes: max_header_bytes as usize + MAX_EXCESS_BYTES,
             block: None,
             last_stream_id: 0,

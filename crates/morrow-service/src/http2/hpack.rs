@@ -13,22 +13,17 @@ const NEVER_INDEXED: u8 = 0x10;
 const HUFFMAN_FLAG: u8 = 0x80;
 const LENGTH_MASK: u8 = 0x7f;
 
-/// Receives each `:path`, and may edit it before the server parses it.
-type PathInspector = Box<dyn FnMut(&mut [u8]) + Send>;
-
 /// Holds the dynamic table of one connection.
 pub struct HeaderDecoder {
     table: Table<'static>,
     max_header_bytes: usize,
-    inspect_path: PathInspector,
 }
 
 impl HeaderDecoder {
-    pub fn new(max_header_bytes: usize, inspect_path: PathInspector) -> Self {
+    pub fn new(max_header_bytes: usize) -> Self {
         Self {
             table: Table::with_dynamic_size(MAX_TABLE_BYTES),
             max_header_bytes,
-            inspect_path,
         }
     }
 
@@ -61,10 +56,6 @@ impl HeaderDecoder {
                 output.push(NEVER_INDEXED);
                 write_string(&mut output, &name);
                 write_string(&mut output, &value);
-                if *name == *b":path" {
-                    let start = output.len() - value.len();
-                    (self.inspect_path)(&mut output[start..]);
-                }
             }
             if matches!(first_byte, 0x40..0x80) {
                 self.table.insert(name.into_owned(), value.into_owned());
@@ -121,7 +112,7 @@ mod tests {
     use super::*;
 
     fn create_decoder() -> HeaderDecoder {
-        HeaderDecoder::new(100, Box::new(|_| {}))
+        HeaderDecoder::new(100)
     }
 
     #[test]

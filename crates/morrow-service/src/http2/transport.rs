@@ -163,12 +163,8 @@ mod tests {
     fn further_streams_are_read_only_after_authentication() {
         let (token, mut bytes) = (CancellationToken::new(), Vec::new());
         let input = create_input(HEADERS_FRAME_TYPE, 1000);
-        let (mut transport, _) = ResetCount::attach_with_access(
-            input,
-            HeaderFilter::new(1024, |_| {}),
-            token.clone().cancelled_owned(),
-            || Ok(()),
-        );
+        let (mut transport, _) =
+            ResetCount::attach_with_access(input, 1024, token.clone().cancelled_owned(), || Ok(()));
         for expected_count in [MAX_ANONYMOUS_STREAMS, 1000] {
             let _ = pin!(transport.read_to_end(&mut bytes))
                 .poll(&mut Context::from_waker(Waker::noop()));
@@ -190,12 +186,8 @@ mod tests {
                 Err(io::Error::other("revoked"))
             }
         };
-        let (mut transport, _) = ResetCount::attach_with_access(
-            create_input(0, 1),
-            HeaderFilter::new(1024, |_| {}),
-            async {},
-            check_access,
-        );
+        let (mut transport, _) =
+            ResetCount::attach_with_access(create_input(0, 1), 1024, async {}, check_access);
         for expected in [true, false] {
             is_admitted.store(expected, Ordering::Relaxed);
             assert_eq!(transport.read_u8().await.is_ok(), expected);

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use morrow_crypto::SigningKey;
+use morrow_crypto::{Digest, SigningKey};
 use morrow_payments::StateFile;
-use morrow_types::{Genesis, KeyOrigin};
+use morrow_types::{Genesis, KeyOrigin, Network};
 
 use super::connection::ConnectionArguments;
 use super::key_file::read_key_file;
@@ -19,10 +19,6 @@ pub struct AccountArguments {
     /// The key's record of its payments, from `morrow keygen` [default: KEY.state]
     #[arg(long, value_name = "FILE")]
     pub state: Option<PathBuf>,
-    /// Accept a missing state file, or a copy of an unused or older one. You confirm that the key
-    /// pays on no other network
-    #[arg(long)]
-    adopt_state: bool,
 }
 
 impl AccountArguments {
@@ -35,16 +31,45 @@ impl AccountArguments {
         key: &SigningKey,
         connection: &ConnectionArguments,
     ) -> Result<StateFile> {
-        let path = (self.state.clone()).unwrap_or_else(|| get_state_path(&self.key));
+        let path = self.get_state_path();
         let (genesis, _) = connection.load_genesis()?;
-        let state_file = StateFile::open(&path, key, &genesis.to_network(), self.adopt_state)?;
+        let state_file = StateFile::open(&path, key, &genesis.to_network(), false)?;
         // A snapshot of a running machine has everything by which a new key could be recognized.
         ensure!(
             !is_production(&genesis) || state_file.has_network().await?,
-            "state file {} names no network, so it may be a snapshot of a key that has since paid on another network. If the key has paid on no other network, run `morrow reconcile --adopt-state` once. Create further keys with `morrow keygen --genesis FILE`",
-            path.display()
+            "state file {} names no network, so it may be a snapshot of a key that has since paid on another network. If the key has paid on no other network, run `morrow reconcile --adopt-state {}`. Create further keys with `morrow keygen --genesis FILE`",
+            path.display(),
+            state_file.get_network().id
         );
         Ok(state_file)
+    }
+
+    /// Accepts a state file that [`Self::open_state_file`] refuses as missing, unused or copied, on the
+    /// user's word that the key pays only on the network `network_id`.
+    pub async fn adopt_state_file(
+        &self,
+        key: &SigningKey,
+        network: &Network,
+        network_id: Digest,
+    ) -> Result<StateFile> {
+        ensure!(
+            network_id == network.id,
+            "--adopt-state is {network_id}, but genesis defines network {}",
+            network.id
+        );
+        let path = self.get_state_path();
+        if let Ok(state_file) = StateFile::open(&path, key, network, false) {
+            ensure!(
+                !state_file.has_network().await?,
+                "state file {} needs no adoption, so omit --adopt-state",
+                path.display()
+            );
+        }
+        StateFile::open(&path, key, network, true)
+    }
+
+    fn get_state_path(&self) -> PathBuf {
+        (self.state.clone()).unwrap_or_else(|| get_state_path(&self.key))
     }
 }
 

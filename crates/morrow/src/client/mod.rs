@@ -3,6 +3,7 @@
 pub mod account;
 pub mod archive_file;
 pub mod connection;
+pub mod currency_amount;
 pub mod key_file;
 pub mod result;
 pub mod table;

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use morrow_client::ReceiptFile;
 use morrow_crypto::PublicKey;
-use morrow_payments::{Payment, Settlement};
+use morrow_payments::{Conflict, Payment, Settlement};
 use morrow_types::{Height, LogVerifier, Network, Receipt, TransferId, read_text_file};
 use serde::Serialize;
 
@@ -25,7 +25,9 @@ pub struct TransferResult {
     id: Option<TransferId>,
     #[serde(flatten)]
     pub reference: Option<ReferenceResult>,
-    /// For a conflict, this is the other transfer.
+    #[serde(flatten)]
+    pub conflict: Option<Conflict>,
+    /// For a conflict of an id, this is the other transfer.
     #[serde(flatten)]
     ordered: Option<OrderedTransfer>,
     /// The block time, if the result comes from a receipt.
@@ -60,6 +62,7 @@ impl TransferResult {
             sender,
             id,
             reference: None,
+            conflict: None,
             ordered: None,
             timestamp_ms: None,
         }
@@ -68,7 +71,6 @@ impl TransferResult {
     /// Describes a payment that the record has as paid.
     pub fn from_settlement(
         status: &'static str,
-        sender: PublicKey,
         settlement: Settlement,
         payment: &Payment,
     ) -> Self {
@@ -82,21 +84,16 @@ impl TransferResult {
         };
         Self {
             ordered: Some(ordered),
-            ..Self::new(status, sender, Some(settlement.id))
+            ..Self::new(status, settlement.sender, Some(settlement.id))
         }
     }
 
     /// Describes a verified receipt.
     pub fn from_receipt(status: &'static str, receipt: &Receipt) -> Self {
         let (transfer, header) = (receipt.transfer.to_ref(), &receipt.certified.header);
-        let settlement = Settlement {
-            id: transfer.get_id(),
-            height: header.height,
-            sequence: receipt.get_sequence(),
-        };
         Self {
             timestamp_ms: Some(header.timestamp_ms),
-            ..Self::from_settlement(status, transfer.get_sender(), settlement, &transfer.into())
+            ..Self::from_settlement(status, receipt.into(), &transfer.into())
         }
     }
 

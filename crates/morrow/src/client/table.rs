@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Chain, Read};
 use std::path::Path;
 use std::str::FromStr;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 
@@ -15,6 +16,8 @@ pub struct Row<'a> {
     record: &'a csv::StringRecord,
     /// The line as it is in the file, with its quotes and delimiters.
     pub source: &'a str,
+    /// False for a last row without a line break, which may have been cut.
+    pub is_terminated: bool,
 }
 
 impl Row<'_> {
@@ -86,7 +89,9 @@ fn read_rows(
     optional: &[&str],
     mut handle_row: impl FnMut(Row) -> Result<()>,
 ) -> Result<()> {
-    let mut reader = open_reader(path)?;
+    let file = File::open(path)?;
+    let version = read_file_version(&file)?;
+    let mut reader = open_reader(&file)?;
     let (mut record, mut source) = (csv::StringRecord::new(), Vec::new());
     let mut header: Option<Vec<String>> = None;
     while reader
@@ -106,6 +111,9 @@ fn read_rows(
                     columns,
                     record: &record,
                     source,
+                    // In a file with CRLF, the CR has already marked the end.
+                    is_terminated: end_offset <= reader.get_ref().file_length
+                        || source.ends_with("\r\n"),
                 };
                 (check_cells(columns, &record).and_then(|()| check_quotes(&row)))
                     .and_then(|()| handle_row(row))
@@ -114,6 +122,10 @@ fn read_rows(
         result.with_context(|| format!("line {}", get_line_number(&record, reader.position())))?;
     }
     ensure!(
+        read_file_version(&file)? == version,
+        "the file has changed while it was read; wait until it is complete"
+    );
+    ensure!(
         header.is_some(),
         "the file is empty; expected the header {}",
         required.join(",")
@@ -121,9 +133,20 @@ fn read_rows(
     Ok(())
 }
 
+/// Returns what changes with each write to a regular file.
+fn read_file_version(file: &File) -> Result<Option<(u64, SystemTime)>> {
+    let metadata = file.metadata()?;
+    Ok(metadata
+        .is_file()
+        .then_some((metadata.len(), metadata.modified()?)))
+}
+
 /// Keeps the bytes that the CSV parser has read, because the parser does not report quotes.
 struct RecordingReader<R> {
-    inner: R,
+    /// The file, and then a line break, so that an unclosed quote in the last row contains one.
+    inner: Chain<R, &'static [u8]>,
+    /// The bytes of the file itself that have been read.
+    file_length: u64,
     bytes: VecDeque<u8>,
     /// The file offset of the first of `bytes`.
     offset: u64,
@@ -142,13 +165,16 @@ impl<R: Read> Read for RecordingReader<R> {
     fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
         let byte_count = self.inner.read(buffer)?;
         self.bytes.extend(&buffer[..byte_count]);
+        if !self.inner.get_ref().1.is_empty() {
+            self.file_length += byte_count as u64;
+        }
         Ok(byte_count)
     }
 }
 
 /// Spreadsheets separate values with a comma, a semicolon or a tab, and the header shows which.
-fn open_reader(path: &Path) -> Result<csv::Reader<RecordingReader<impl Read>>> {
-    let mut file = BufReader::new(File::open(path)?);
+fn open_reader(file: &File) -> Result<csv::Reader<RecordingReader<impl Read>>> {
+    let mut file = BufReader::new(file);
     let start = file.fill_buf()?;
     let delimiter = start.iter().find(|byte| b",;\t".contains(byte));
     let mut builder = csv::ReaderBuilder::new();
@@ -162,6 +188,7 @@ fn open_reader(path: &Path) -> Result<csv::Reader<RecordingReader<impl Read>>> {
     }
     Ok(builder.from_reader(RecordingReader {
         inner: file.chain(&b"\n"[..]),
+        file_length: 0,
         bytes: VecDeque::new(),
         offset: 0,
     }))
@@ -268,4 +295,24 @@ fn check_quotes(row: &Row) -> Result<()> {
         source = source.get(length + 1..).unwrap_or("");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn file_that_grows_while_it_is_read_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut parts = ["name\na\n", "b\n"].into_iter();
+        let mut append_part = || {
+            file.as_file()
+                .write_all(parts.next().unwrap_or("").as_bytes())
+        };
+        append_part().unwrap();
+        let error = read_table(file.path(), &["name"], &[], |_| Ok(append_part()?)).unwrap_err();
+        assert!(format!("{error:#}").contains("has changed"), "{error:#}");
+    }
 }

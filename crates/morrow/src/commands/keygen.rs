@@ -14,14 +14,14 @@ use crate::output::{print_json, print_line};
 /// Create an account's Ed25519 key and print its public key
 ///
 /// It also creates FILE.state, in which `morrow submit` records the references that the key has
-/// paid, and FILE.network, which will name the network on which the key is first used.
+/// paid.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key file to create, with mode 0600. An existing file is never overwritten
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     /// The network on which the key will pay. Without it, a network from a key ceremony needs
-    /// --adopt-state at the key's first use
+    /// `morrow reconcile --adopt-state` before the key's first use
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// Print JSON

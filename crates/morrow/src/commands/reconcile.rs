@@ -6,8 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use morrow_client::{Client, ClientConfig};
-use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Reference, StateFile};
-use morrow_types::LogVerifier;
+use morrow_crypto::Digest;
+use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Reference, StateFile, Timestamp};
+use morrow_types::{Height, LogVerifier, TransferId};
 use serde_json::json;
 
 use crate::client::account::AccountArguments;
@@ -20,21 +21,28 @@ use crate::output::{print_json, print_line};
 /// Bring a key's state file up to date with the log, without paying anything
 ///
 /// It adds the payments that the file lacks, removes the attempts that expired, and lists the
-/// references whose result is still unknown.
+/// references whose result is still unknown. A flag with which you confirm something fails unless
+/// exactly that needs a confirmation, so none can stay in a script.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("offline").multiple(true))]
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
-    /// Skip the blocks that every listed node has pruned. You confirm that no other state file paid in them
-    #[arg(long, conflicts_with = "offline")]
-    skip_pruned: bool,
-    /// Pay on this network from now on. You confirm that the file has the earlier networks' payments
-    #[arg(long)]
-    switch_network: bool,
-    /// Accept the key's transfers with unknown random ids. You confirm that they paid no reference
-    #[arg(long)]
-    ignore_unknown_ids: bool,
+    /// Accept a missing state file, or a copy of an unused or older one. You confirm that the key
+    /// pays only on this network
+    #[arg(long, value_name = "NETWORK_ID")]
+    adopt_state: Option<Digest>,
+    /// Skip the blocks that every listed node has pruned, from this first unread one on. You confirm
+    /// that no other state file paid in them
+    #[arg(long, value_name = "HEIGHT", conflicts_with = "offline")]
+    skip_pruned: Option<u64>,
+    /// Leave the network with this id. You confirm that the file has all of its payments
+    #[arg(long, value_name = "PREVIOUS_NETWORK_ID")]
+    switch_network: Option<Digest>,
+    /// Accept the key's transfers with unknown random ids, from this first one on. You confirm that
+    /// they pay no reference
+    #[arg(long, value_name = "ID")]
+    ignore_unknown_ids: Option<TransferId>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -50,6 +58,9 @@ pub struct Arguments {
     /// Name a payment of release 0.2.0 that the file lacked. You confirm that it had this spelling
     #[arg(long, value_name = "REFERENCE", group = "offline", help_heading = OFFLINE_HEADING)]
     assume_paid: Vec<Reference>,
+    /// Give up the unfinished file with this --created time. You confirm that no later file repeats it
+    #[arg(long, value_name = "TIME", group = "offline", help_heading = OFFLINE_HEADING)]
+    abandon_file: Vec<Timestamp>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -67,26 +78,31 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ..
     } = &arguments;
     run_async(1, async {
-        let state_file = arguments
-            .account
-            .open_state_file(&key, &arguments.connection)
-            .await?;
-        if arguments.switch_network {
-            state_file.switch_network().await?;
+        let account = &arguments.account;
+        let state_file = match arguments.adopt_state {
+            Some(network_id) => account.adopt_state_file(&key, &network, network_id).await?,
+            None => account.open_state_file(&key, &arguments.connection).await?,
+        };
+        if let Some(previous_id) = arguments.switch_network {
+            state_file.switch_network(previous_id).await?;
         }
-        if arguments.ignore_unknown_ids {
-            state_file.ignore_unknown_ids().await?;
+        if let Some(first_id) = arguments.ignore_unknown_ids {
+            state_file.ignore_unknown_ids(first_id).await?;
+        }
+        for created in &arguments.abandon_file {
+            state_file.abandon_file(*created).await?;
         }
         if archive.is_empty()
             && receipt.is_empty()
             && assume_unpaid.is_empty()
             && assume_paid.is_empty()
+            && arguments.abandon_file.is_empty()
         {
             let client = arguments
                 .connection
                 .connect(ClientConfig::default())
                 .await?;
-            read_log(&client, &state_file, arguments.skip_pruned).await?;
+            read_log(&client, &state_file, arguments.skip_pruned.map(Height)).await?;
             return print_summary(&state_file, arguments.json).await;
         }
         import_archives(&state_file, archive, &verifier).await?;
@@ -111,16 +127,29 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-async fn read_log(client: &Client, state_file: &StateFile, skips_pruned: bool) -> Result<()> {
+async fn read_log(
+    client: &Client,
+    state_file: &StateFile,
+    first_skipped: Option<Height>,
+) -> Result<()> {
     let create_payer = || Payer::new(client.clone(), state_file.clone(), PayerConfig::default());
-    if skips_pruned {
-        create_payer().skip_pruned_blocks().await?;
-    }
+    let Some(first_skipped) = first_skipped else {
+        return create_payer().read_log().await;
+    };
+    create_payer().skip_pruned_blocks(first_skipped).await?;
+    // The oldest blocks that remain can end at a gap, which needs another skip.
     loop {
         let payer = create_payer();
-        let result = payer.read_log().await;
-        if result.is_ok() || !skips_pruned || !payer.skip_pruned_blocks().await.unwrap_or(false) {
-            return result;
+        let Err(error) = payer.read_log().await else {
+            return Ok(());
+        };
+        let height = state_file.get_next_height().await?;
+        if !payer
+            .skip_pruned_blocks(height)
+            .await
+            .is_ok_and(|next| next > height)
+        {
+            return Err(error);
         }
     }
 }
@@ -157,14 +186,25 @@ async fn import_archives(
 async fn print_summary(state_file: &StateFile, is_json: bool) -> Result<()> {
     let unknown = state_file.remove_expired_attempts().await?;
     let paid_count = state_file.count_paid_references().await?;
+    let files = state_file.list_unfinished_files().await?;
+    let files = Vec::from_iter(files.iter().map(Timestamp::to_string));
     if is_json {
         let unknown: Vec<&str> = unknown.iter().map(Reference::as_str).collect();
-        return print_json(&json!({ "paid_count": paid_count, "unknown_references": unknown }));
+        return print_json(&json!({
+            "paid_count": paid_count,
+            "unknown_references": unknown,
+            "unfinished_files": files,
+        }));
     }
     print_line(format_args!(
         "{paid_count} references are paid on this network, and {} have an unknown result",
         unknown.len()
     ))?;
+    for created in files {
+        print_line(format_args!(
+            "the file that was created at {created} is unfinished"
+        ))?;
+    }
     unknown
         .iter()
         .try_for_each(|reference| print_line(format_args!("unknown   {reference}")))

@@ -83,9 +83,12 @@ fn receipts_archives_and_the_state_file_are_durable() {
         assert_synced(&calls, root);
     }
 
-    let rows = format!("reference,receiver,amount,currency,memo\nr1,{key},1,EUR,\n");
+    let rows = format!("reference,receiver,amount,currency,memo\nr1,{key},2,EUR,\n");
     network.write_file("rows.csv", rows);
-    let line = format!("{submit} --file rows.csv");
+    let line = format!(
+        "{submit} --file rows.csv --created {}",
+        crate::payments::CREATED
+    );
     shim.create_trigger();
     let command = network.create_client_command(&line);
     let output = shim

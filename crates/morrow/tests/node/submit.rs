@@ -11,7 +11,8 @@ use crate::client_support::parse_json_lines;
 use crate::payments::Account;
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
-const SUBMIT_FILE: &str = "submit --directory . --key bank.key --file payments.csv";
+const SUBMIT_FILE: &str =
+    "submit --directory . --key bank.key --file payments.csv --created 2000-01-01T00:00:00Z";
 
 fn generate_key(network: &TestNetwork) -> String {
     network.run_json("keygen --output bank.key")[0]["public_key"]

@@ -9,7 +9,6 @@ use rusqlite::Connection;
 
 use super::{replace_file, restore_spelling, visit_entries};
 use crate::account::Account;
-use crate::similarity::{UNNAMED_KEY, format_similarity_key};
 use crate::state_file::damage::{Damaged, create_damage_error};
 use crate::state_file::file::check_sender;
 use crate::state_file::{Entry, Tables};
@@ -71,15 +70,14 @@ fn copy_payments(
     numbers: &BTreeMap<u32, u32>,
 ) -> Result<()> {
     let mut query = old.prepare(
-        "SELECT tag, reference, similarity_key, network, id, digest, fingerprint, needs_proof,
+        "SELECT tag, reference, network, id, digest, fingerprint, needs_proof,
          height, sequence FROM payments ORDER BY rowid",
     )?;
     let mut rows = query.query(())?;
     while let Some(row) = rows.next()? {
-        let mut entry = Entry::decode_common_columns(row).context(Damaged)?;
+        let mut entry =
+            Entry::decode_common_columns(row, tables.account.sender).context(Damaged)?;
         entry.network_number = *numbers.get(&entry.network_number).context(Damaged)?;
-        entry.similarity_key =
-            (entry.reference.as_ref()).map_or(Some(UNNAMED_KEY.to_owned()), format_similarity_key);
         // Only an entry from format 1 or 2 has no fingerprint.
         tables.summary.may_lack_random_ids |= entry.fingerprint.is_none();
         tables.insert_entry(entry)?;

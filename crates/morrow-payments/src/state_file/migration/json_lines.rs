@@ -18,7 +18,6 @@ use super::replace_file;
 use crate::Reference;
 use crate::account::Account;
 use crate::payment::truncate_digest;
-use crate::similarity::format_similarity_key;
 use crate::state_file::file::check_sender;
 use crate::state_file::{Entry, Settlement, Tables};
 
@@ -72,8 +71,9 @@ pub fn migrate_json_lines(path: &Path, account: &Account, is_adopted: bool) -> R
         // Its ids are random, so the log cannot tell which references a copy lacks.
         ensure!(
             is_adopted || header.file == Some(identity),
-            "it is a copy in format {}, and rows that were paid since it was made would be paid again. If it is current and the original will not be used again, pass --adopt-state once",
-            header.format_version
+            "it is a copy in format {}, and rows that were paid since it was made would be paid again. If it is current and the original will not be used again, run `morrow reconcile --adopt-state {}`",
+            header.format_version,
+            account.network.id
         );
         Ok(used_numbers)
     })
@@ -146,7 +146,6 @@ fn copy_entry(tables: &mut Tables, reference: Reference, binding: Binding) -> Re
     tables.insert_entry(Entry {
         row_id: 0,
         tag,
-        similarity_key: format_similarity_key(&reference),
         reference: Some(reference),
         is_exact: false,
         transfer: None,
@@ -154,13 +153,17 @@ fn copy_entry(tables: &mut Tables, reference: Reference, binding: Binding) -> Re
         id,
         digest: truncate_digest(digest),
         fingerprint: None,
+        field_digests: None,
         needs_proof: false,
         settlement: ordered.map(|LogPosition { height, sequence }| Settlement {
+            sender: tables.account.sender,
             id,
             height,
             sequence,
         }),
-    })
+        timestamp_ms: None,
+    })?;
+    Ok(())
 }
 
 /// Copies each `STATE.DIGEST.pending` file, which holds one id, and returns their paths.

@@ -2,7 +2,7 @@
 //! height 1, so the log supplies whatever the old file lacked.
 
 mod format_3;
-mod format_4;
+mod format_5;
 mod json_lines;
 
 use std::ffi::OsString;
@@ -11,7 +11,7 @@ use std::path::Path;
 
 use anyhow::Result;
 pub use format_3::migrate_format_3;
-pub use format_4::migrate_format_4;
+pub use format_5::migrate_in_place;
 pub use json_lines::{copy_pending_files, migrate_json_lines};
 
 use super::file::{RANDOM_SUFFIX_LENGTH, build_database, sync_parent_directory};

@@ -54,7 +54,7 @@ impl History {
     fn run_round(&self, tables: &mut Tables, round: usize) -> Result<()> {
         let height = Height(round as u64 + 1);
         for (index, order) in self.orders[..(round + 1) * ROUND_SIZE].iter().enumerate() {
-            if let Decision::Send(attempt) = decision::start_attempt(tables, order)?
+            if let Decision::Send(attempt) = start_attempt(tables, order)?
                 && index < round * ROUND_SIZE
             {
                 let receipt = Receipt {

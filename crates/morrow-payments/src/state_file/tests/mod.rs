@@ -1,9 +1,10 @@
 mod attempts;
 mod branches;
 mod damage;
+mod files;
+mod formats;
 mod restores;
 mod spellings;
-mod spreadsheets;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -18,8 +19,8 @@ use super::*;
 use crate::decision::{self, Decision};
 use crate::{Order, Origin, Payment, Refusal};
 
-/// A copy of the files that a released binary wrote: five paid rows, and up to format 3 one without
-/// a result.
+/// A copy of the files that a released binary wrote: five paid rows, and except in format 4 one
+/// without a result.
 struct Fixture {
     directory: TempDir,
     path: PathBuf,
@@ -45,11 +46,7 @@ impl Fixture {
         };
         let path = directory.path().join(name);
         let text = fs::read_to_string(&path).unwrap_or_default();
-        let key_file: Value = fs::read_to_string(directory.path().join("bank.key"))
-            .unwrap()
-            .parse()
-            .unwrap();
-        let seed = hex::decode(key_file["secret_key"].as_str().unwrap()).unwrap();
+        let key = read_key(&directory.path().join("bank.key"));
         let network = match text.lines().rfind(|line| line.starts_with('{')) {
             Some(header) => Network {
                 id: serde_json::from_value(header.parse::<Value>().unwrap()["network_id"].take())
@@ -67,7 +64,7 @@ impl Fixture {
             directory,
             path,
             text,
-            key: SigningKey::from_seed(seed.try_into().unwrap()),
+            key,
             network,
         }
     }
@@ -110,6 +107,12 @@ impl Fixture {
     }
 }
 
+fn read_key(path: &Path) -> SigningKey {
+    let key_file: Value = fs::read_to_string(path).unwrap().parse().unwrap();
+    let seed = hex::decode(key_file["secret_key"].as_str().unwrap()).unwrap();
+    SigningKey::from_seed(seed.try_into().unwrap())
+}
+
 fn create_order(reference: &str, amount: u64) -> Order {
     Order {
         reference: reference.parse().unwrap(),
@@ -148,7 +151,7 @@ fn create_receipt(transfer: Transfer, height: Height) -> Receipt {
 /// Records an attempt, and returns the receipt that the network would send.
 #[track_caller]
 fn send_order(tables: &mut Tables, order: &Order) -> Receipt {
-    let Decision::Send(attempt) = decision::start_attempt(tables, order).unwrap() else {
+    let Decision::Send(attempt) = start_attempt(tables, order).unwrap() else {
         panic!("reference {} is not sent", order.reference);
     };
     let height = Height(100 + tables.summary.next_row_id);
@@ -164,26 +167,17 @@ fn pay_order(tables: &mut Tables, order: &Order) -> Receipt {
 
 /// Returns the decision as a word, or the message of a refusal.
 fn describe_decision(tables: &mut Tables, order: &Order) -> String {
-    match decision::check_order(tables, order).unwrap() {
+    match decision::decide_order(tables, order).unwrap() {
         Decision::Paid(_) => "paid".to_owned(),
-        Decision::New(_) => {
-            find_original(tables, order).map_or("new".to_owned(), |it| it.to_string())
-        }
+        Decision::New(_) => "new".to_owned(),
         Decision::Send(_) => "sent".to_owned(),
         Decision::Refused { refusal, .. } => refusal.to_string(),
     }
 }
 
-/// Repeats the steps of `PaymentRun::check_originals` in one transaction.
-fn find_original(tables: &mut Tables, order: &Order) -> Option<Refusal> {
-    if order.origin != Origin::Spreadsheet || order.is_repeat_allowed {
-        return None;
-    }
-    let mut tags = crate::originals::UnnamedTags::default();
-    while tags.load_page(tables, std::iter::once(order)).unwrap() {}
-    let fingerprint = order.payment.compute_fingerprint();
-    let originals = tags.list_matches(&tables.account.tag_key, order);
-    (originals.iter()).find_map(|it| decision::find_rewriting(tables, fingerprint, it).unwrap())
+fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
+    let decision = decision::decide_order(tables, order)?;
+    decision::record_attempt(tables, order, decision)
 }
 
 async fn decide_order(state_file: &StateFile, order: &Order) -> Decision {
@@ -261,7 +255,7 @@ async fn pending_file_guards_its_contents_until_a_repeat_is_allowed() {
         ..order.clone()
     };
     state_file
-        .execute(move |tables| decision::start_attempt(tables, &repeat))
+        .execute(move |tables| start_attempt(tables, &repeat))
         .await
         .unwrap();
     assert!(matches!(
@@ -344,7 +338,7 @@ fn locked_foreign_or_damaged_old_file_is_refused_and_kept() {
 #[test]
 fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
     for (statements, expected) in [
-        ("PRAGMA user_version = 6", "format version is 6"),
+        ("PRAGMA user_version = 7", "format version is 7"),
         (
             "UPDATE account SET checksum = checksum + 1",
             "it is damaged",
@@ -366,7 +360,7 @@ fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
 fn database_of_another_key_is_refused() {
     let mut fixture = Fixture::load(3);
     let mut key = SigningKey::from_seed([1; 32]);
-    for _ in ["format 3", "format 5"] {
+    for _ in ["format 3", "format 6"] {
         std::mem::swap(&mut fixture.key, &mut key);
         fixture.assert_refused("is for key");
         std::mem::swap(&mut fixture.key, &mut key);

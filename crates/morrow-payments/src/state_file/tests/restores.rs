@@ -147,21 +147,3 @@ async fn file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_i
         .unwrap();
     state_file.check_headers(vec![header]).await.unwrap();
 }
-
-/// The untouched files of a new key equal those of a snapshot that has been rolled back.
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_snapshot_of_an_unused_key_is_refused_on_a_development_network() {
-    let fixture = Fixture::load(4);
-    let path = fixture.directory.path().join("new.state");
-    StateFile::create(&path, &fixture.key.public_key()).unwrap();
-    let state_file = StateFile::open(&path, &fixture.key, &fixture.network, false).unwrap();
-    let blocking_condition = state_file
-        .execute(|tables| tables.find_blocking_condition())
-        .await
-        .unwrap();
-    assert!(
-        blocking_condition.is_some(),
-        "known issue: the first use needs no confirmation"
-    );
-}

@@ -74,6 +74,7 @@ fn log_or_stored_receipt_restores_the_spelling_that_format_3_lost() {
         id,
         height,
         sequence,
+        ..
     } = (&receipt).into();
     let payment = Payment::from(receipt.transfer.to_ref());
     for (name, is_stored) in [

@@ -1,17 +1,18 @@
 //! Pays the rows of a file, and prints their results.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_crypto::PublicKey;
-use morrow_payments::{Order, Payer, PaymentStatus, find_similar_pair};
+use morrow_payments::{Conflict, FilePayment, Order, Payer, PaymentStatus};
 use morrow_types::{Height, TransferId};
 use serde::Serialize;
 
+use super::payment_file::OrderFile;
+use super::totals::ControlTotals;
 use super::{describe_failure, get_status_name};
-use crate::output::print_line;
+use crate::output::{print_json, print_line};
 
 /// With the 4,096 rows of a chunk, this bounds the transfers that are signed and without a result.
 const MAX_PENDING_CHUNKS: usize = 20;
@@ -27,12 +28,17 @@ struct RowResult<'a> {
     sequence: Option<u64>,
     /// Whether the reference was found to be paid without sending it.
     is_recorded: bool,
+    #[serde(flatten)]
+    conflict: Option<Conflict>,
 }
 
-struct Chunk {
-    orders: Arc<[Order]>,
-    /// The status of each order that needs no sending. To save memory, it is empty if none has one.
-    statuses: Vec<Option<PaymentStatus>>,
+#[derive(Serialize)]
+struct DryRunResult {
+    #[serde(flatten)]
+    totals: ControlTotals,
+    /// The rows that an earlier run has paid.
+    paid_count: usize,
+    is_payable: bool,
 }
 
 struct Report {
@@ -47,102 +53,110 @@ struct Report {
     progress_at: Instant,
 }
 
-/// Sends nothing before it has read and checked all `chunks`.
-pub async fn pay_chunks(
-    payer: &Payer,
-    chunks: impl Iterator<Item = Result<Arc<[Order]>>>,
-    is_json: bool,
-) -> Result<()> {
+/// Sends nothing unless every row passes its check.
+pub async fn pay_file(payer: &Payer, file: OrderFile, is_json: bool) -> Result<()> {
     let mut report = Report {
         sender: payer.get_state_file().get_sender(),
         is_json,
-        row_count: 0,
+        row_count: file.totals.row_count,
         acknowledged_count: 0,
         recorded_count: 0,
         first_failure: None,
         output_result: Ok(()),
         progress_at: Instant::now() + PROGRESS_INTERVAL,
     };
+    let payment = &FilePayment::check_file(payer, file.chunks, file.created).await?;
+    if let Some(refusal) = describe_refusals(payment) {
+        for chunk in payment.get_chunks() {
+            report.add_rows(chunk.iter_rows().filter_map(select_refused_row));
+        }
+        bail!("nothing was submitted: {refusal}");
+    }
     let mut open_chunks = Vec::new();
-    for Chunk { orders, statuses } in check_chunks(payer, chunks).await? {
-        report.row_count += orders.len();
-        match Option::<Vec<_>>::from_iter(statuses).filter(|statuses| !statuses.is_empty()) {
-            Some(statuses) => report.add_rows(&orders, &statuses),
-            None => open_chunks.push(orders),
+    for chunk in payment.get_chunks() {
+        if chunk.iter_rows().all(|(_, status)| status.is_some()) {
+            report.add_rows(
+                chunk
+                    .iter_rows()
+                    .filter_map(|(order, status)| Some((order, status?))),
+            );
+        } else {
+            open_chunks.push(chunk);
         }
     }
-    // A row whose check has no result may be one that refuses the file.
-    if report.first_failure.is_some() {
+    if !payment.is_payable() {
+        report.first_failure = describe_first_failure(payment);
         return report.finish();
     }
-    let pay_chunk =
-        |orders: Arc<[Order]>| async { (payer.pay_orders(orders.clone()).await, orders) };
-    let mut unstarted = open_chunks.into_iter().map(pay_chunk);
+    let mut unstarted = (open_chunks.into_iter())
+        .map(|chunk| async move { (payment.pay_chunk(chunk).await, chunk) });
     let mut pending: FuturesUnordered<_> = unstarted.by_ref().take(MAX_PENDING_CHUNKS).collect();
-    while let Some((statuses, orders)) = pending.next().await {
-        report.add_rows(&orders, &statuses?);
+    while let Some((statuses, chunk)) = pending.next().await {
+        report.add_rows(chunk.get_orders().iter().zip(&statuses?));
         // An outage then costs one timeout, and not one for each chunk.
         if report.first_failure.is_none() {
             pending.extend(unstarted.next());
         }
     }
+    if report.first_failure.is_none() {
+        (payment.finish_file().await)
+            .context("every transfer is acknowledged, but run the same command again")?;
+    }
     report.finish()
 }
 
-/// Fails if any row is refused, by the record or because of another row.
-async fn check_chunks(
-    payer: &Payer,
-    chunks: impl Iterator<Item = Result<Arc<[Order]>>>,
-) -> Result<Vec<Chunk>> {
-    let mut checked = Vec::new();
-    for orders in chunks {
-        checked.push(Chunk::check_orders(payer, orders?).await?);
+/// Makes every check of [`pay_file`], and sends nothing.
+pub async fn rehearse_file(payer: &Payer, file: OrderFile, is_json: bool) -> Result<()> {
+    let payment = FilePayment::check_file(payer, file.chunks, file.created).await?;
+    let statuses = payment.iter_rows().filter_map(|(_, status)| status);
+    let result = DryRunResult {
+        totals: file.totals,
+        paid_count: statuses
+            .filter(|it| matches!(it, PaymentStatus::Paid { .. }))
+            .count(),
+        is_payable: payment.is_payable(),
+    };
+    let output_result = if is_json {
+        print_json(&result)
+    } else {
+        print_line(format_args!(
+            "{}\npaid      {} rows, in an earlier run",
+            result.totals, result.paid_count
+        ))
+    };
+    match describe_refusals(&payment).or_else(|| describe_first_failure(&payment)) {
+        Some(failure) => bail!("the file would not be paid: {failure}"),
+        None => output_result,
     }
-    // A row can resemble a payment from the log until a later row turns out to be that payment.
-    for chunk in checked.iter_mut().filter(|it| it.find_refusal().is_some()) {
-        *chunk = Chunk::check_orders(payer, chunk.orders.clone()).await?;
-        if let Some(refusal) = chunk.find_refusal() {
-            bail!("nothing was submitted: {refusal}");
-        }
-    }
-    let open_orders: Vec<_> = checked.iter().flat_map(Chunk::iter_open_orders).collect();
-    if let Some([first, second]) = find_similar_pair(&open_orders) {
-        bail!(
-            "nothing was submitted: references {} and {} may be one payment, as a spreadsheet rewrites it. If they are two, name both with --allow-repeat",
-            first.reference,
-            second.reference
-        );
-    }
-    Ok(checked)
 }
 
-impl Chunk {
-    async fn check_orders(payer: &Payer, orders: Arc<[Order]>) -> Result<Self> {
-        let mut statuses = payer.check_orders(orders.clone()).await?;
-        if statuses.iter().all(Option::is_none) {
-            statuses = Vec::new();
-        }
-        Ok(Self { orders, statuses })
-    }
+fn select_refused_row<'a>(
+    (order, status): (&'a Order, Option<&'a PaymentStatus>),
+) -> Option<(&'a Order, &'a PaymentStatus)> {
+    Some((
+        order,
+        status.filter(|it| matches!(it, PaymentStatus::Refused(_)))?,
+    ))
+}
 
-    fn find_refusal(&self) -> Option<String> {
-        (self.orders.iter().zip(&self.statuses)).find_map(|(order, status)| match status {
-            Some(status @ PaymentStatus::Refused(_)) => describe_failure(&order.reference, status),
-            _ => None,
-        })
-    }
+fn describe_refusals(payment: &FilePayment) -> Option<String> {
+    let mut rows = payment.iter_rows().filter_map(select_refused_row);
+    let (order, status) = rows.next()?;
+    let first = describe_failure(&order.reference, status)?;
+    Some(match rows.count() {
+        0 => first,
+        further_count => format!("{first}. Further refused rows: {further_count}"),
+    })
+}
 
-    fn iter_open_orders(&self) -> impl Iterator<Item = &Order> {
-        let is_open = |index| self.statuses.get(index).is_none_or(Option::is_none);
-        (self.orders.iter().enumerate())
-            .filter_map(move |(index, order)| is_open(index).then_some(order))
-    }
+fn describe_first_failure(payment: &FilePayment) -> Option<String> {
+    (payment.iter_rows()).find_map(|(order, status)| describe_failure(&order.reference, status?))
 }
 
 impl Report {
-    fn add_rows(&mut self, orders: &[Order], statuses: &[PaymentStatus]) {
+    fn add_rows<'a>(&mut self, rows: impl Iterator<Item = (&'a Order, &'a PaymentStatus)>) {
         let mut lines = Vec::new();
-        for (order, status) in orders.iter().zip(statuses) {
+        for (order, status) in rows {
             let (id, settlement, is_recorded) = match *status {
                 PaymentStatus::Paid {
                     settlement,
@@ -161,11 +175,15 @@ impl Report {
                     serde_json::to_string(&RowResult {
                         reference: order.reference.as_str(),
                         status: get_status_name(status),
-                        sender: self.sender,
+                        sender: settlement.map_or(self.sender, |settlement| settlement.sender),
                         id,
                         height: settlement.map(|settlement| settlement.height),
                         sequence: settlement.map(|settlement| settlement.sequence),
                         is_recorded,
+                        conflict: match status {
+                            PaymentStatus::Refused(refusal) => Some(refusal.into()),
+                            _ => None,
+                        },
                     })
                     .expect("a row serializes"),
                 );
@@ -179,7 +197,7 @@ impl Report {
                 self.row_count
             );
         }
-        if self.is_json && self.output_result.is_ok() {
+        if !lines.is_empty() && self.output_result.is_ok() {
             self.output_result = print_line(lines.join("\n"));
         }
     }

@@ -3,17 +3,18 @@
 mod batch;
 mod payment_file;
 mod single;
+mod totals;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::SigningKey;
 use morrow_payments::{
-    Order, Origin, Payer, PayerConfig, PaymentStatus, Reference, StoredReceipts,
+    NextAction, Order, Origin, Payer, PayerConfig, PaymentStatus, Reference, StoredReceipts,
 };
-use payment_file::OrderFile;
+use payment_file::FileArguments;
 use single::TransferArguments;
 
 use crate::client::account::AccountArguments;
@@ -35,35 +36,23 @@ pub struct Arguments {
     /// Believe `expired` from the first validator alone. Use it only for your own validator
     #[arg(long)]
     trust_validator: bool,
-    /// Pay this new reference although it resembles an earlier payment. The flag can be repeated
-    #[arg(
-        long,
-        value_name = "REFERENCE",
-        alias = "allow-repeats",
-        conflicts_with = "id"
-    )]
+    /// Pay this new reference although it may be an earlier payment. The flag can be repeated
+    #[arg(long, value_name = "REFERENCE", conflicts_with = "id")]
     allow_repeat: Vec<Reference>,
     /// Print JSON, one line for each transfer
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     transfer: TransferArguments,
-    /// A CSV file with the header reference,receiver,amount,currency and optionally memo
-    #[arg(
-        long,
-        value_name = "FILE",
-        group = "identity",
-        conflicts_with = "TransferArguments",
-        help_heading = "A file of transfers"
-    )]
-    file: Option<PathBuf>,
+    #[command(flatten)]
+    file: FileArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let key = arguments.account.read_key()?;
-    match &arguments.file {
+    match &arguments.file.file {
         Some(path) => run_async(2, arguments.submit_file(path, key)),
         None => run_async(1, arguments.submit_one(key)),
     }
@@ -71,10 +60,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     async fn submit_file(&self, path: &Path, key: SigningKey) -> Result<()> {
-        let file = OrderFile::open(path.into(), self.allow_repeat.iter().cloned().collect());
-        // Most errors of a file are in its first chunk, and are reported without a network.
-        let first_chunk = file.read_chunk()?.map(Ok).into_iter();
-        let chunks = first_chunk.chain(std::iter::from_fn(|| file.read_chunk().transpose()));
+        let file = self
+            .file
+            .read_orders(path, &self.allow_repeat)
+            .context("nothing was submitted")?;
         // State files of format version 1 are beside their CSV file.
         let sibling_path = path.with_added_extension("state");
         ensure!(
@@ -84,7 +73,11 @@ impl Arguments {
         );
         self.run_with_client(async |client| {
             self.run_with_payer(client, &key, async |payer| {
-                batch::pay_chunks(payer, chunks, self.json).await
+                if self.file.dry_run {
+                    batch::rehearse_file(payer, file, self.json).await
+                } else {
+                    batch::pay_file(payer, file, self.json).await
+                }
             })
             .await
         })
@@ -147,14 +140,14 @@ impl Arguments {
         let record = self.account.open_state_file(key, &self.connection).await?;
         let config = PayerConfig {
             timeout: self.get_timeout(),
-            stored_receipts: match self.file {
+            stored_receipts: match self.file.file {
                 Some(_) => StoredReceipts::None,
                 None => StoredReceipts::Own,
             },
         };
         let mut payer = Payer::new(client.clone(), record, config);
         // A file can take far longer than one timeout on a healthy network.
-        if self.file.is_none() {
+        if self.file.file.is_none() {
             payer.start_shared_timeout();
         }
         // A command that fails may still have paid.
@@ -183,11 +176,19 @@ fn get_status_name(status: &PaymentStatus) -> &'static str {
 
 /// Returns `None` for a paid reference.
 fn describe_failure(reference: &Reference, status: &PaymentStatus) -> Option<String> {
-    match status {
-        PaymentStatus::Paid { .. } => None,
-        PaymentStatus::Refused(refusal) => Some(format!("reference {reference} {refusal}")),
-        PaymentStatus::Unknown { advice, .. } => {
-            Some(format!("reference {reference} is unknown: {advice}"))
+    let (failure, next_action) = match status {
+        PaymentStatus::Paid { .. } => return None,
+        PaymentStatus::Refused(refusal) => (refusal.to_string(), refusal.get_next_action()),
+        PaymentStatus::Unknown { cause, .. } => {
+            (format!("is unknown: {cause}"), cause.get_next_action())
         }
-    }
+    };
+    let advice = match next_action {
+        Some(NextAction::Retry) => ". Run the same command again",
+        Some(NextAction::ConfirmRepeat) => {
+            ". If it is that payment, restore its reference. If it is a further one, name it with --allow-repeat"
+        }
+        None => "",
+    };
+    Some(format!("reference {reference} {failure}{advice}"))
 }

@@ -2,14 +2,15 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::hash_parts;
-use morrow_payments::{Order, Origin, Payment, Reference};
-use morrow_types::MAX_MEMO_BYTES;
+use morrow_payments::{Order, Origin, Payment, Reference, Timestamp};
+use morrow_types::{Amount, MAX_MEMO_BYTES};
 
+use super::totals::ControlTotals;
+use crate::client::currency_amount::CurrencyAmount;
 use crate::client::table::{Row, read_table};
 
 /// A file is validated whole before anything is sent, at about 200 bytes of memory for a row.
@@ -17,90 +18,104 @@ const MAX_ROW_COUNT: usize = 10_000_000;
 /// The rows that are recorded, signed and sent together.
 const ROWS_PER_CHUNK: usize = 4096;
 
-/// Minor units. A separator is refused, because 1.000 is a thousand or one, by locale.
-#[derive(Clone, Copy, Debug)]
-pub struct Amount(pub u64);
-
-impl FromStr for Amount {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let message = || {
-            format!(
-                "expected a whole number of minor units from 0 to {}, such as 1250 for 12.50",
-                u64::MAX
-            )
-        };
-        text.parse().map(Self).map_err(|_| message())
-    }
+#[derive(clap::Args)]
+#[command(next_help_heading = "A file of transfers")]
+#[group(conflicts_with = "TransferArguments")]
+pub struct FileArguments {
+    /// A CSV file with the header reference,receiver,amount,currency and optionally memo
+    #[arg(long, value_name = "FILE", group = "identity", requires = "created")]
+    pub file: Option<PathBuf>,
+    /// When the file was first made, such as 2027-01-08T09:30:00Z. Pass the same time to every rerun,
+    /// also after an edit: it tells this file's payments from those of earlier files
+    #[arg(long, value_name = "TIME", requires = "file")]
+    created: Option<Timestamp>,
+    /// Refuse the file unless it has this many rows
+    #[arg(long, value_name = "N", requires = "file")]
+    expected_count: Option<usize>,
+    /// Refuse the file unless it has this total, such as EUR=1250 or EUR=12.50. Repeat the flag for
+    /// each currency
+    #[arg(long, value_name = "CURRENCY=AMOUNT", requires = "file")]
+    expected_total: Vec<CurrencyAmount>,
+    /// Check the file and print its totals, without paying anything
+    #[arg(long, requires = "file")]
+    pub dry_run: bool,
 }
 
-/// The rows of a file, which another thread reads while the record checks the earlier ones.
-pub struct OrderFile(mpsc::Receiver<Result<Option<Arc<[Order]>>>>);
+/// A whole file whose rows are well-formed.
+pub struct OrderFile {
+    pub created: Timestamp,
+    pub chunks: Vec<Arc<[Order]>>,
+    pub totals: ControlTotals,
+}
 
-impl OrderFile {
+impl FileArguments {
     /// `allowed_repeats` are the values of `--allow-repeat`.
-    pub fn open(path: PathBuf, allowed_repeats: HashSet<Reference>) -> Self {
-        let (sender, receiver) = mpsc::channel();
-        // The receiver is gone only if the command has failed.
-        std::thread::spawn(move || {
-            let result = read_orders(&path, &allowed_repeats, |orders| {
-                drop(sender.send(Ok(Some(orders))))
+    pub fn read_orders(&self, path: &Path, allowed_repeats: &[Reference]) -> Result<OrderFile> {
+        let created = self.created.context("--created is required")?;
+        let allowed_repeats = HashSet::<_>::from_iter(allowed_repeats);
+        let (mut chunks, mut orders, mut totals) =
+            (Vec::new(), Vec::new(), ControlTotals::default());
+        let mut references = HashSet::new();
+        let required = ["reference", "receiver", "amount", "currency"];
+        read_table(path, &required, &["memo"], |row| {
+            ensure!(
+                totals.row_count < MAX_ROW_COUNT,
+                "the file has more than {MAX_ROW_COUNT} rows"
+            );
+            self.check_row_end(&row)?;
+            let reference = parse_new_reference(&row, &mut references)?;
+            let payment = parse_payment(&row)?;
+            totals.add_payment(&payment);
+            orders.push(Order {
+                is_repeat_allowed: allowed_repeats.contains(&reference),
+                reference,
+                origin: Origin::File { created },
+                payment,
             });
-            drop(sender.send(result.map(|()| None)));
-        });
-        Self(receiver)
+            if orders.len() == ROWS_PER_CHUNK {
+                chunks.push(orders.drain(..).collect());
+            }
+            Ok(())
+        })?;
+        ensure!(totals.row_count > 0, "{} has no rows", path.display());
+        chunks.extend((!orders.is_empty()).then(|| orders.into()));
+        totals.check_count(self.expected_count)?;
+        totals.check_totals(&self.expected_total)?;
+        Ok(OrderFile {
+            created,
+            chunks,
+            totals,
+        })
     }
 
-    /// Blocks until it has the next rows. Returns `None` once the whole file is known to be valid.
-    pub fn read_chunk(&self) -> Result<Option<Arc<[Order]>>> {
-        self.0.recv()?
+    /// Totals expose a cut amount, and a cut receiver or currency is malformed. Nothing exposes cut text.
+    fn check_row_end(&self, row: &Row) -> Result<()> {
+        let ends_with_text = || row.is_last_column("reference") || row.is_last_column("memo");
+        ensure!(
+            row.is_terminated || !(self.expected_total.is_empty() || ends_with_text()),
+            "the last row has no line break, so the file may be cut. If it is complete, add a line break at its end"
+        );
+        Ok(())
     }
 }
 
-fn read_orders(
-    path: &Path,
-    allowed_repeats: &HashSet<Reference>,
-    send_chunk: impl Fn(Arc<[Order]>),
-) -> Result<()> {
-    // The set holds digests, because growing a set of strings would miss the cache for each of them.
-    let (mut orders, mut references) = (Vec::new(), HashSet::<[u8; 16]>::new());
-    let required = ["reference", "receiver", "amount", "currency"];
-    read_table(path, &required, &["memo"], |row| {
-        ensure!(
-            references.len() < MAX_ROW_COUNT,
-            "the file has more than {MAX_ROW_COUNT} rows"
-        );
-        let reference: Reference = row.parse("reference")?;
-        let normalized = (reference.normalize_cell())
-            .with_context(|| format!("invalid reference {reference}"))?;
-        check_comment_marker(&row)?;
-        // Through the gateway the padded and the trimmed text are two payments, and either may be meant.
-        let cell = row.get_text("reference");
-        ensure!(
-            cell == reference.as_str(),
-            "reference {cell:?} starts or ends with white space, so it may or may not be {reference}; remove the white space here, as earlier releases did, and in every request for this payment"
-        );
-        ensure!(
-            references.insert(hash_parts(&[normalized.as_bytes()]).0.as_chunks().0[0]),
-            "reference {reference} appears more than once; letter case, Unicode form, invisible characters and leading zeros do not count"
-        );
-        orders.push(Order {
-            is_repeat_allowed: allowed_repeats.contains(&reference),
-            reference,
-            origin: Origin::Spreadsheet,
-            payment: parse_payment(&row)?,
-        });
-        if orders.len() == ROWS_PER_CHUNK {
-            send_chunk(orders.drain(..).collect());
-        }
-        Ok(())
-    })?;
-    ensure!(!references.is_empty(), "{} has no rows", path.display());
-    if !orders.is_empty() {
-        send_chunk(orders.into());
-    }
-    Ok(())
+/// `references` holds digests, because growing a set of strings would miss the cache for each of them.
+fn parse_new_reference(row: &Row, references: &mut HashSet<[u8; 16]>) -> Result<Reference> {
+    let reference: Reference = row.parse("reference")?;
+    let normalized =
+        (reference.normalize_cell()).with_context(|| format!("invalid reference {reference}"))?;
+    check_comment_marker(row)?;
+    // Through the gateway the padded and the trimmed text are two payments, and either may be meant.
+    let cell = row.get_text("reference");
+    ensure!(
+        cell == reference.as_str(),
+        "reference {cell:?} starts or ends with white space, so it may or may not be {reference}; remove the white space here, as earlier releases did, and in every request for this payment"
+    );
+    ensure!(
+        references.insert(hash_parts(&[normalized.as_bytes()]).0.as_chunks().0[0]),
+        "reference {reference} appears more than once; letter case, Unicode form, invisible characters and leading zeros do not count"
+    );
+    Ok(reference)
 }
 
 fn parse_payment(row: &Row) -> Result<Payment> {

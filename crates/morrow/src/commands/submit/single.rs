@@ -6,9 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, Outcome};
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_payments::{Order, Payer, Payment, PaymentStatus, Reference};
-use morrow_types::{Currency, MAX_MEMO_BYTES, Network, Receipt, TransferId};
+use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Network, Receipt, TransferId};
+use tokio::time::Instant;
 
-use super::payment_file::Amount;
 use super::{describe_failure, get_status_name};
 use crate::client::result::{ReferenceResult, TransferResult, write_receipt_file};
 use crate::output::UsageError;
@@ -98,16 +98,20 @@ impl TransferArguments {
                     self.write_receipt(payer.get_state_file().get_network(), &receipt)?;
                 }
                 (
-                    TransferResult::from_settlement(
-                        status_name,
-                        sender,
-                        settlement,
-                        &order.payment,
-                    ),
+                    TransferResult::from_settlement(status_name, settlement, &order.payment),
                     is_recorded,
                 )
             }
-            PaymentStatus::Refused(_) => (TransferResult::new(status_name, sender, None), false),
+            PaymentStatus::Refused(ref refusal) => {
+                let deadline = Instant::now() + payer.get_timeout();
+                let mut result = TransferResult::new(status_name, sender, None);
+                result.conflict = Some(
+                    payer
+                        .describe_conflict(refusal, &order.payment, deadline)
+                        .await,
+                );
+                (result, false)
+            }
             PaymentStatus::Unknown { id, .. } => {
                 (TransferResult::new(status_name, sender, id), false)
             }

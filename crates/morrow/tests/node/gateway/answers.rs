@@ -21,19 +21,24 @@ fn lookup_finds_what_another_gateway_has_just_paid_while_its_validator_is_paused
     let [first, second] = start_pair(&network, &Account::generate(&network, "bank"));
     // These lookups end when the gateway does. No later one may share their view of the log.
     let poller = second.client.clone();
-    std::thread::spawn(move || while poller.try_request("GET /v1/payments/other", "").is_some() {});
+    std::thread::spawn(move || {
+        while poller
+            .try_request(LOOKUP, &format_lookup("other"))
+            .is_some()
+        {}
+    });
     for amount in 1..=20 {
         if amount == 10 {
             network.signal_validator(3, Signal::STOP);
         }
-        let line = format!("GET /v1/payments/r{amount}");
-        second.client.wait_for_status(&line, 404);
+        let reference = format!("r{amount}");
+        second.client.wait_for_lookup(&reference, 404);
         let receipt = first
             .client
             .pay_until_acknowledged(amount..=amount)
             .remove(0);
         wait_until("the lookup has a result", || {
-            let (status, body) = second.client.request_json(&line, "");
+            let (status, body) = second.client.look_up(&reference);
             assert!(status == 503 || body == receipt, "{body}");
             status == 200
         });
@@ -45,12 +50,11 @@ fn each_spelling_has_its_own_receipt_at_both_gateways() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     let gateways = start_pair(&network, &account);
-    let references = ["aB3x", "Ab3X", "ab3x", "aB3x%20", "0042", "42"];
+    let references = ["aB3x", "Ab3X", "ab3x", "aB3x ", "0042", "42"];
     let start_payment = |(index, reference): (usize, &&str)| {
-        let line = format!("PUT /v1/payments/{reference}");
         gateways[index % 2]
             .client
-            .start_request(&line, &format_payment(1))
+            .start_request(PAYMENT, &create_payment(reference, 1).to_string())
     };
     let [receipts, repeats] = [0, 1].map(|first_index| {
         let sockets = Vec::from_iter((first_index..).zip(&references).map(start_payment));
@@ -77,11 +81,9 @@ fn equal_payments_with_consecutive_long_references_are_all_paid() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "");
-    let payments = Vec::from_iter((1000..1100).map(|number| {
-        let mut payment = create_payment(1);
-        payment["reference"] = format!("20270108{number:010}").into();
-        payment
-    }));
+    let payments = Vec::from_iter(
+        (1000..1100).map(|number| create_payment(&format!("20270108{number:010}"), 1)),
+    );
     let body = json!({ "payments": payments }).to_string();
     assert_eq!(
         gateway.client.request_json("POST /v1/batches", &body).1["paid_count"],
@@ -104,15 +106,15 @@ fn expired_attempt_frees_its_reference() {
         network.stop_validator(index, Signal::TERM);
     }
     client.assert_error(
-        "PUT /v1/payments/r1",
-        &format_payment(9),
+        PAYMENT,
+        &create_payment("r1", 9).to_string(),
         504,
         "unknown_result",
     );
     network.start_validators(0..VALIDATOR_COUNT);
-    client.wait_for_status("GET /v1/payments/r1", 202);
+    client.wait_for_lookup("r1", 202);
     wait_for_time(slot_end_ms);
-    client.wait_for_status("GET /v1/payments/r1", 404);
+    client.wait_for_lookup("r1", 404);
     assert_paid_once(&network, &account, 1, &client.pay_until_acknowledged(1..=1));
 }
 
@@ -129,9 +131,7 @@ fn pruning_stops_only_a_state_file_that_missed_a_payment() {
     wait_until("the payments are pruned", || {
         (0..VALIDATOR_COUNT).all(|it| network.get_metric(it, "morrow_first_height") > height + 10.0)
     });
-    let repeat = second
-        .client
-        .request_json("PUT /v1/payments/r1", &format_payment(1));
+    let repeat = second.client.pay_reference("r1", 1);
     let outputs = [&idle, &unused].map(|it| network.run_client(&it.format_single("r2", 2)));
     let exit_codes = outputs.each_ref().map(|it| it.status.code());
     assert_eq!(
@@ -185,28 +185,10 @@ fn last_block_of_a_slot_orders_new_payments() {
 }
 
 #[test]
-fn unencoded_number_sign_and_wrong_method_pay_nothing() {
-    let network = TestNetwork::start(&[]);
-    let account = Account::generate(&network, "bank");
-    let gateway = GatewayProcess::start(&network, &account, "");
-    let (client, body) = (&gateway.client, format_payment(1));
-    for line in ["PUT /v1/payments/RENT#1", "GET /v1/payments/RENT#1"] {
-        client.assert_error(line, &body, 400, "%23");
-    }
-    client.assert_error("POST /v1/payments/RENT", &body, 405, "method_not_allowed");
-    assert_eq!(
-        client.request_json("PUT /v1/payments/RENT%231", &body).0,
-        200
-    );
-    account.assert_paid(&network, [1]);
-}
-
-#[test]
-fn connection_closes_after_a_request_that_may_mark_it_with_a_fragment() {
+fn connection_closes_after_a_body_without_a_token() {
     let network = TestNetwork::start(&[]);
     let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
     for (line, body_bytes, expected) in [
-        ("GET /x#1", 0, true),
         ("PUT /x", 13, true),
         ("GET /healthz", 13, true),
         ("GET /healthz", 0, false),
@@ -216,44 +198,6 @@ fn connection_closes_after_a_request_that_may_mark_it_with_a_fragment() {
         let mut headers = lines.map(Result::unwrap).take_while(|it| !it.is_empty());
         let is_closed = headers.any(|it| it == "connection: close");
         assert_eq!(is_closed, expected, "line={line} body_bytes={body_bytes}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fragment_fails_only_its_own_http2_request() {
-    let network = TestNetwork::start(&[]);
-    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
-    let socket = tokio::net::TcpStream::connect(&gateway.client.address).await;
-    let (reader, mut writer) = socket.unwrap().into_split();
-    let (output, mut frames) = tokio::io::duplex(4096);
-    // h2 removes a fragment, so each request's header block is replaced on its way.
-    tokio::spawn(async move {
-        use tokio::io::{AsyncReadExt, AsyncWriteExt};
-        let (mut preface, mut header, mut suffixes) = ([0; 24], [0; 9], ["#1", ""].iter());
-        frames.read_exact(&mut preface).await.unwrap();
-        writer.write_all(&preface).await.unwrap();
-        while frames.read_exact(&mut header).await.is_ok() {
-            let mut payload = vec![0; header[2].into()];
-            frames.read_exact(&mut payload).await.unwrap();
-            if header[3] == 1 {
-                let encode_text = |text: String| [&[text.len() as u8], text.as_bytes()].concat();
-                let path = encode_text(format!("/v1/payments/RENT{}", suffixes.next().unwrap()));
-                let token = encode_text(format!("Bearer {TOKEN}"));
-                payload = [&b"\x82\x86\x01\x01g\x04"[..], &path, b"\x0f\x08", &token].concat();
-                header[2] = payload.len() as u8;
-            }
-            let frame = [&header[..], &payload].concat();
-            writer.write_all(&frame).await.unwrap();
-        }
-    });
-    let handshake = h2::client::handshake(tokio::io::join(reader, output));
-    let (sender, connection) = handshake.await.unwrap();
-    tokio::spawn(connection);
-    for expected in [400, 404] {
-        let request = http::Request::get("http://g/").body(()).unwrap();
-        let mut sender = sender.clone().ready().await.unwrap();
-        let response = sender.send_request(request, true).unwrap().0.await;
-        assert_eq!(response.unwrap().status(), expected);
     }
 }
 

@@ -8,37 +8,38 @@ fn payment_is_repeatable_and_its_receipt_verifies() {
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "");
     let client = &gateway.client;
-    let [put, get] = ["PUT", "GET"].map(|method| format!("{method} /v1/payments/inv%2F%C3%A9"));
-    client.assert_error(&get, "", 404, "not_found");
-    let (status, receipt) = client.request_json(&put, &format_payment(1));
+    client.assert_error(LOOKUP, &format_lookup("inv/é"), 404, "not_found");
+    let (status, receipt) = client.pay_reference("inv/é", 1);
     assert_eq!(
         (status, &receipt["transfer"]["memo"]),
         (200, &json!("c3a9"))
     );
-    assert_eq!(client.request_json(&get, ""), (200, receipt.clone()));
-    assert_eq!(
-        client.request_json(&put, &format_payment(1)),
-        (200, receipt.clone())
-    );
+    assert_eq!(client.look_up("inv/é"), (200, receipt.clone()));
+    assert_eq!(client.pay_reference("inv/é", 1), (200, receipt.clone()));
     network.write_file("receipt.json", receipt.to_string());
     network.run_json("verify receipt.json --genesis genesis.json");
 
-    client.assert_error(&put, &format_payment(9), 409, "other contents");
-    client.assert_error("GET /v1/payments/INV%2F%C3%A9", "", 404, "not_found");
     client.assert_error(
-        "PUT /v1/payments/null",
-        &format_payment(9),
+        PAYMENT,
+        &create_payment("inv/é", 9).to_string(),
+        409,
+        "other contents",
+    );
+    client.assert_error(LOOKUP, &format_lookup("INV/é"), 404, "not_found");
+    client.assert_error(
+        PAYMENT,
+        &create_payment("null", 9).to_string(),
         400,
         "reference is invalid",
     );
-    client.assert_error("PUT /v1/payments/%FF", &format_payment(9), 400, "UTF-8");
-    client.assert_error("GET /v1/payments/inv/1", "", 404, "unknown_path");
+    client.assert_error(LOOKUP, "{}", 400, "missing field `reference`");
+    client.assert_error("GET /v1/other", "", 404, "unknown_path");
     client.wait_for_metric(r#"payments_total{result="repeated"} 1"#);
     client.wait_for_metric(r#"responses_total{status="409"} 1"#);
 
     // The command line shares the state file.
     network.run_json(&account.format_single("r2", 2));
-    let shared = client.request_json("GET /v1/payments/r2", "").1;
+    let shared = client.look_up("r2").1;
     assert_paid_once(&network, &account, 2, &[receipt, shared]);
 }
 
@@ -61,19 +62,9 @@ fn batch_reports_each_payment_and_a_malformed_one_pays_nothing() {
         ["r2", "conflict"]
     );
 
-    assert_eq!(
-        client
-            .request_json("PUT /v1/payments/1.10", &format_payment(4))
-            .0,
-        200
-    );
+    assert_eq!(client.pay_reference("1.10", 4).0, 200);
     assert_paid_once(&network, &account, 4, &client.pay_until_acknowledged(1..=3));
-    assert_eq!(
-        client
-            .request_json("PUT /v1/payments/1.1", &format_payment(4))
-            .0,
-        200
-    );
+    assert_eq!(client.pay_reference("1.1", 4).0, 200);
 }
 
 #[test]
@@ -99,7 +90,12 @@ fn stream_runs_into_live_blocks_and_reports_its_end() {
         "from_height=2&to_height=1",
         "from_height=1&to=2",
     ] {
-        client.assert_error(&format!("GET /v1/blocks?{query}"), "", 400, "from_height");
+        client.assert_error(
+            &format!("GET /v1/block-pages?{query}"),
+            "",
+            400,
+            "from_height",
+        );
     }
 
     client.wait_for_metric("block_streams 1");
@@ -107,7 +103,12 @@ fn stream_runs_into_live_blocks_and_reports_its_end() {
         .map(|_| client.stream_blocks("from_height=18446744073709551615"))
         .collect();
     client.wait_for_metric("block_streams 16");
-    client.assert_error("GET /v1/blocks?from_height=1", "", 429, "16 block streams");
+    client.assert_error(
+        "GET /v1/block-pages?from_height=1",
+        "",
+        429,
+        "16 block streams",
+    );
     drop(waiting);
     client.wait_for_metric("block_streams 1");
     send_signal(gateway.child.id(), Signal::TERM);
@@ -135,7 +136,7 @@ fn overload_is_refused_and_pays_nothing() {
     (2..4).for_each(|index| network.signal_validator(index, Signal::STOP));
     let pending = client.start_request("POST /v1/batches", &format_batch(1..=3));
     client.wait_for_metric("pending_payments 3");
-    client.assert_error("PUT /v1/payments/r9", &format_payment(9), 429, "3 payments");
+    client.assert_error(PAYMENT, &format_payment(9), 429, "3 payments");
     (2..4).for_each(|index| network.signal_validator(index, Signal::CONT));
     assert_eq!(read_response(pending).unwrap().0, 200);
     client.wait_for_metric("pending_payments 0");
@@ -143,27 +144,83 @@ fn overload_is_refused_and_pays_nothing() {
 }
 
 #[test]
-fn query_string_is_refused_and_an_encoded_question_mark_is_paid() {
+fn reference_travels_only_in_the_body() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "");
     let client = &gateway.client;
-    for line in [
-        "PUT /v1/payments/r?1",
-        "PUT /v1/payments/r?",
-        "GET /v1/payments/r?1",
-    ] {
-        client.assert_error(line, &format_payment(9), 400, "%3F");
+    for method in ["GET", "PUT", "POST", "DELETE"] {
+        for suffix in ["r9", "r9?1", "r9#1", "inv/9", "/r9", "%FF", ""] {
+            let line = format!("{method} /v1/payments/{suffix}");
+            client.assert_error(&line, &format_payment(9), 410, "gone");
+        }
     }
+    client.assert_error(
+        "PUT /v1/payments",
+        &format_payment(9),
+        405,
+        "method_not_allowed",
+    );
+    client.assert_error(
+        "POST /v1/payments?dry_run=1",
+        &format_payment(9),
+        400,
+        "query",
+    );
     client.assert_error(
         "POST /v1/batches?dry_run=1",
         &format_batch([9]),
         400,
         "query",
     );
-    let receipts = [1, 2].map(|amount| {
-        let line = format!("PUT /v1/payments/r%3F{amount}");
-        client.request_json(&line, &format_payment(amount)).1
-    });
-    assert_paid_once(&network, &account, 2, &receipts);
+    let references = [
+        "RENT#1",
+        "RENT#2",
+        "LOAN-5%30",
+        "LOAN-50",
+        "A/../FEE",
+        "B/../FEE",
+        "/FEE",
+        "FEE",
+    ];
+    let receipts =
+        (references.iter().zip(1..)).map(|(it, amount)| client.pay_reference(it, amount).1);
+    assert_paid_once(&network, &account, 8, &Vec::from_iter(receipts));
+}
+
+#[test]
+fn http_1_0_gets_blocks_only_in_pages_with_a_length() {
+    let network = TestNetwork::start(&[]);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    let client = &gateway.client;
+    client.assert_error(
+        "GET /v1/blocks?from_height=1",
+        "",
+        400,
+        "proxy_http_version",
+    );
+    // These memos fill more than one page.
+    let batch = format_batch(1..=600).replace('é', &"m".repeat(4000));
+    assert_eq!(
+        client.request_json("POST /v1/batches", &batch).1["paid_count"],
+        600
+    );
+    let height = client.pay_until_acknowledged(601..=601)[0]["header"]["height"]
+        .as_u64()
+        .unwrap();
+    let (mut blocks, mut next_height, mut page_count) = (Vec::new(), 1, 0);
+    while next_height <= height {
+        let line = format!("GET /v1/block-pages?from_height={next_height}&to_height={height}");
+        let response = std::io::read_to_string(client.start_request(&line, "")).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        assert!(
+            head.contains(&format!("content-length: {}", body.len())),
+            "{head}"
+        );
+        let page: Value = body.parse().unwrap();
+        blocks.extend_from_slice(page["blocks"].as_array().unwrap());
+        (next_height, page_count) = (page["next_height"].as_u64().unwrap(), page_count + 1);
+    }
+    assert!(page_count > 1);
+    assert!(blocks == network.run_json(&format!("follow --directory . --to-height {height}")));
 }

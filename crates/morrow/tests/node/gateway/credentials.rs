@@ -20,19 +20,14 @@ fn token_is_required_and_reloaded() {
         ..gateway.client.clone()
     };
     monitor.wait_for_status("GET /metrics", 200);
-    monitor.assert_error(
-        "PUT /v1/payments/r1",
-        &format_payment(1),
-        401,
-        "unauthorized",
-    );
+    monitor.assert_error(PAYMENT, &format_payment(1), 401, "unauthorized");
     let other = HttpClient {
         token: "renewed",
         ..gateway.client.clone()
     };
     for line in [
-        "PUT /v1/payments/r1",
-        "GET /v1/payments/r1",
+        PAYMENT,
+        LOOKUP,
         "POST /v1/batches",
         "GET /v1/blocks?from_height=1",
         "GET /metrics",
@@ -93,9 +88,7 @@ fn certificate_is_served_and_reloaded() {
             .with_no_client_auth();
         let connection = ClientConnection::new(config.into(), "localhost".try_into().unwrap());
         let mut stream = StreamOwned::new(connection.unwrap(), gateway.client.send_bytes("")?);
-        let request = gateway
-            .client
-            .format_request("PUT /v1/payments/r1", &format_payment(1));
+        let request = gateway.client.format_request(PAYMENT, &format_payment(1));
         stream.write_all(request.as_bytes()).ok()?;
         Some(read_response(stream)?.0)
     };
@@ -134,12 +127,7 @@ fn idle_sockets_without_a_token_do_not_exclude_the_hub() {
     blocks.next().unwrap();
 
     let mut sockets: Vec<_> = (0..150).map(|_| client.send_bytes("").unwrap()).collect();
-    assert_eq!(
-        client
-            .request_json("PUT /v1/payments/r1", &format_payment(1))
-            .0,
-        200
-    );
+    assert_eq!(client.pay_reference("r1", 1).0, 200);
     assert!(blocks.any(|block| block["transfers"][0]["amount"] == 1));
     // The first was replaced, and the last runs into the timeout.
     for index in [0, 149] {
@@ -184,10 +172,7 @@ fn token_is_reloaded_while_the_only_node_is_down() {
     network.stop_validator(0, Signal::TERM);
     network.write_file("token", "renewed");
     gateway.reload_config();
-    assert_eq!(
-        gateway.client.request_json("GET /v1/payments/r1", "").0,
-        401
-    );
+    assert_eq!(gateway.client.look_up("r1").0, 401);
 
     network.write_file("token", TOKEN);
     gateway.reload_config();

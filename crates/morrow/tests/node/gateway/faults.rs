@@ -127,9 +127,7 @@ fn restored_state_file_catches_up_before_it_answers() {
         account.restore_state(&backup);
         GatewayProcess::spawn(&network, &account, 0, "")
     };
-    let lookup = restore_gateway()
-        .client
-        .request_json("GET /v1/payments/r1", "");
+    let lookup = restore_gateway().client.look_up("r1");
     assert_eq!(lookup, (200, receipts[0].clone()));
     let repeated = restore_gateway().client.pay_until_acknowledged(1..=6);
     assert_eq!(repeated[..5], receipts);
@@ -147,24 +145,26 @@ fn stopped_network_gives_unknown_results_and_stored_receipts() {
         network.stop_validator(index, Signal::KILL);
     }
     client.assert_error(
-        "PUT /v1/payments/r2",
+        PAYMENT,
         &format_payment(2),
         504,
         "Send the same request again",
     );
     client.wait_for_status("GET /readyz", 503);
     // The validators that still answer may be cut off from a network that has paid them.
-    for line in ["GET /v1/payments/r2", "GET /v1/payments/r3"] {
-        client.assert_error(line, "", 503, "may or may not be paid");
+    for reference in ["r2", "r3"] {
+        client.assert_error(
+            LOOKUP,
+            &format_lookup(reference),
+            503,
+            "may or may not be paid",
+        );
     }
     for index in 0..2 {
         network.stop_validator(index, Signal::KILL);
     }
     client.wait_for_status("GET /healthz", 200);
-    assert_eq!(
-        client.request_json("PUT /v1/payments/r1", &format_payment(1)),
-        (200, receipt)
-    );
+    assert_eq!(client.pay_reference("r1", 1), (200, receipt));
     network.start_validators(0..4);
     client.wait_for_status("GET /readyz", 200);
     assert_paid_once(&network, &account, 2, &client.pay_until_acknowledged(1..=2));

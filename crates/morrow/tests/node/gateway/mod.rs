@@ -2,6 +2,7 @@
 
 mod answers;
 mod api;
+mod conflicts;
 mod credentials;
 mod faults;
 mod node_lists;
@@ -25,6 +26,8 @@ use crate::payments::Account;
 use crate::support::{MAX_PROCESS_COUNT, TIMEOUT, TestNetwork, send_signal, wait_until};
 
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+const PAYMENT: &str = "POST /v1/payments";
+const LOOKUP: &str = "POST /v1/lookups";
 
 struct GatewayProcess {
     child: Child,
@@ -149,21 +152,37 @@ impl HttpClient {
         (status, serde_json::from_str(&body).unwrap())
     }
 
+    fn pay_reference(&self, reference: &str, amount: u64) -> (u16, Value) {
+        self.request_json(PAYMENT, &create_payment(reference, amount).to_string())
+    }
+
+    fn look_up(&self, reference: &str) -> (u16, Value) {
+        self.request_json(LOOKUP, &format_lookup(reference))
+    }
+
+    #[track_caller]
+    fn wait_for_lookup(&self, reference: &str, expected: u16) {
+        wait_until(
+            &format!("the lookup of {reference} answers {expected}"),
+            || {
+                self.try_request(LOOKUP, &format_lookup(reference))
+                    .is_some_and(|(status, _)| status == expected)
+            },
+        );
+    }
+
     /// Repeats the request as a hub would, until it has a receipt for every payment.
     fn pay_until_acknowledged(&self, amounts: RangeInclusive<u64>) -> Vec<Value> {
         let is_single = amounts.start() == amounts.end();
         let (line, body) = if is_single {
-            (
-                format!("PUT /v1/payments/r{}", amounts.end()),
-                format_payment(*amounts.end()),
-            )
+            (PAYMENT, format_payment(*amounts.end()))
         } else {
-            ("POST /v1/batches".to_owned(), format_batch(amounts.clone()))
+            ("POST /v1/batches", format_batch(amounts.clone()))
         };
         let mut receipts = Vec::new();
         wait_until("each payment has a receipt", || {
             let (status, text) = self
-                .try_request(&line, &body)
+                .try_request(line, &body)
                 .unwrap_or((503, String::new()));
             assert!(
                 matches!(status, 200 | 429 | 503 | 504) && !text.contains("conflict"),
@@ -213,11 +232,26 @@ impl HttpClient {
     }
 
     fn stream_blocks(&self, query: &str) -> impl Iterator<Item = Value> + use<> {
-        let socket = self.start_request(&format!("GET /v1/blocks?{query}"), "");
-        let lines = BufReader::new(socket).lines().map(Result::unwrap);
-        let body = lines.skip_while(|line| !line.is_empty()).skip(1);
-        body.map(|line| serde_json::from_str(&line).unwrap())
+        let request = self.format_request(&format!("GET /v1/blocks?{query}"), "");
+        let socket = self.send_bytes(&request.replace("HTTP/1.0", "HTTP/1.1"));
+        let mut reader = BufReader::new(socket.unwrap());
+        (reader.by_ref().lines()).find(|line| line.as_ref().unwrap().is_empty());
+        let body = std::iter::from_fn(move || read_chunk(&mut reader));
+        let mut bytes = body.flatten();
+        std::iter::from_fn(move || {
+            let line = Vec::from_iter(bytes.by_ref().take_while(|byte| *byte != b'\n'));
+            (!line.is_empty()).then(|| serde_json::from_slice(&line).unwrap())
+        })
     }
+}
+
+/// Reads one chunk of an HTTP/1.1 body. Returns `None` at the end of the body or the connection.
+fn read_chunk(reader: &mut impl BufRead) -> Option<Vec<u8>> {
+    let length = usize::from_str_radix(&reader.lines().next()?.unwrap(), 16).unwrap();
+    let mut chunk = vec![0; length + "\r\n".len()];
+    reader.read_exact(&mut chunk).unwrap();
+    chunk.truncate(length);
+    (length > 0).then_some(chunk)
 }
 
 fn read_response(mut socket: impl Read) -> Option<(u16, String)> {
@@ -227,21 +261,22 @@ fn read_response(mut socket: impl Read) -> Option<(u16, String)> {
     Some((head.get(9..12)?.parse().ok()?, body.to_owned()))
 }
 
-fn create_payment(amount: u64) -> Value {
-    json!({ "receiver": "ab".repeat(32), "amount": amount, "currency": "EUR", "memo": "é" })
+fn create_payment(reference: &str, amount: u64) -> Value {
+    json!({ "reference": reference, "receiver": "ab".repeat(32), "amount": amount, "currency": "EUR", "memo": "é" })
 }
 
-fn format_payment(amount: u64) -> String {
-    create_payment(amount).to_string()
+fn format_lookup(reference: &str) -> String {
+    json!({ "reference": reference }).to_string()
 }
 
 /// Reference `rN` has the amount N.
+fn format_payment(amount: u64) -> String {
+    create_payment(&format!("r{amount}"), amount).to_string()
+}
+
 fn format_batch(amounts: impl IntoIterator<Item = u64>) -> String {
-    let payments = amounts.into_iter().map(|amount| {
-        let mut payment = create_payment(amount);
-        payment["reference"] = format!("r{amount}").into();
-        payment
-    });
+    let payments =
+        (amounts.into_iter()).map(|amount| create_payment(&format!("r{amount}"), amount));
     json!({ "payments": payments.collect::<Vec<_>>() }).to_string()
 }
 

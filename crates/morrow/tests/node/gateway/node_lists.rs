@@ -114,7 +114,7 @@ fn lookup_repeats_a_failed_quorum_read_until_its_timeout() {
     write_node_list(&network, &[0, 1]);
     let gateway = GatewayProcess::start(&network, &account, "--nodes listed.json");
     let started_at = std::time::Instant::now();
-    gateway.client.wait_for_status("GET /v1/payments/r1", 503);
+    gateway.client.wait_for_lookup("r1", 503);
     assert!(started_at.elapsed().as_secs() >= 10);
 }
 
@@ -125,7 +125,7 @@ fn request_in_progress_moves_to_the_nodes_of_a_reload() {
     write_node_list(&network, &[0]);
     let gateway = GatewayProcess::start(&network, &account, "--nodes listed.json");
     network.stop_validator(0, Signal::KILL);
-    let payment = (gateway.client).start_request("PUT /v1/payments/r1", &format_payment(1));
+    let payment = (gateway.client).start_request(PAYMENT, &format_payment(1));
     gateway.client.wait_for_metric("pending_payments 1");
     write_node_list(&network, &[1, 2, 3]);
     gateway.reload_config();

@@ -98,12 +98,7 @@ fn gateway_on_slow_links_is_ready_only_if_current_and_answers_within_its_timeout
     );
     proxies.bytes_per_second.store(10, Ordering::Relaxed);
     client.wait_for_status("GET /readyz", 503);
-    client.assert_error(
-        "PUT /v1/payments/r1",
-        &format_payment(1),
-        504,
-        "unknown_result",
-    );
+    client.assert_error(PAYMENT, &format_payment(1), 504, "unknown_result");
 }
 
 #[test]
@@ -121,7 +116,7 @@ fn blocked_standard_error_stops_neither_payments_nor_reloads_nor_the_exit() {
     gateway.client.pay_until_acknowledged(1..=1);
     network.write_file("token", "renewed");
     send_signal(gateway.child.id(), Signal::HUP);
-    gateway.client.wait_for_status("GET /v1/payments/r1", 401);
+    gateway.client.wait_for_lookup("r1", 401);
     assert!(gateway.stop(Signal::TERM).success());
 }
 

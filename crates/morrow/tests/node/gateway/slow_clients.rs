@@ -25,7 +25,7 @@ async fn connect_http2(client: &HttpClient, window_bytes: u32) -> SendRequest<By
 }
 
 async fn start_http2_payment(sender: &SendRequest<Bytes>, amount: u64) -> ResponseFuture {
-    let request = http::Request::put(format!("http://localhost/v1/payments/r{amount}"))
+    let request = http::Request::post("http://localhost/v1/payments")
         .header("authorization", format!("Bearer {TOKEN}"));
     let mut sender = sender.clone().ready().await.unwrap();
     let (response, mut body) = sender
@@ -45,7 +45,12 @@ async fn clients_that_stop_reading_lose_their_capacity() {
     stalled.read_exact(&mut [0]).unwrap();
     let sender = connect_http2(client, 0).await;
     let _stalled_response = start_http2_payment(&sender, 3001).await.await.unwrap();
-    client.assert_error("PUT /v1/payments/r0", &format_payment(1), 429, "overloaded");
+    client.assert_error(
+        PAYMENT,
+        &create_payment("r0", 1).to_string(),
+        429,
+        "overloaded",
+    );
     client.assert_error("GET /readyz", "", 503, "unavailable");
 
     client.wait_for_metric("pending_payments 0");
@@ -67,12 +72,7 @@ fn slow_uploads_hold_only_the_bytes_that_they_have_sent() {
     };
     let headers = ["Transfer-Encoding: chunked", "Content-Length: 16777216"].repeat(16);
     let _uploads: Vec<_> = headers.into_iter().map(start_upload).collect();
-    assert_eq!(
-        client
-            .request_json("PUT /v1/payments/r1", &format_payment(1))
-            .0,
-        200
-    );
+    assert_eq!(client.pay_reference("r1", 1).0, 200);
 }
 
 #[test]

@@ -28,13 +28,7 @@ fn reader_blocks_no_payment_and_a_live_backup_replaces_a_killed_gateways_file() 
     reader
         .query_one("SELECT count(*) FROM payments", (), |_| Ok(()))
         .unwrap();
-    assert_eq!(
-        gateway
-            .client
-            .request_json("PUT /v1/payments/r1", &format_payment(1))
-            .0,
-        200
-    );
+    assert_eq!(gateway.client.pay_reference("r1", 1).0, 200);
     drop(reader);
     let clients = [gateway.client.clone()];
     faults::run_under_load(
@@ -101,10 +95,9 @@ fn outage_does_not_lift_the_refusal_of_another_networks_state_file() {
     network.run_json(&command.replace("--directory .", &directory_flag));
     let gateway = GatewayProcess::spawn(&network, &account, 0, "--timeout 2");
     let assert_refused = || {
-        let (line, body) = ("PUT /v1/payments/r1", format_payment(1));
         gateway
             .client
-            .assert_error(line, &body, 504, "--switch-network");
+            .assert_error(PAYMENT, &format_payment(1), 504, "--switch-network");
     };
     wait_until("the refusal is logged", || {
         gateway.read_log().contains("--switch-network")
@@ -130,7 +123,7 @@ fn command_stores_the_receipts_that_it_reads_for_a_stopped_gateway() {
         let account = Account::generate(&network, name);
         GatewayProcess::start(&network, &account, flags).stop(Signal::TERM);
         network.run_json(&account.write_rows(&network, 1..=3));
-        let copy_flags = format!(" --state {name}-copy.state --adopt-state");
+        let copy_flags = account.adopt_state(&network, &format!("{name}-copy.state"));
         network.run_json(&(account.format_single("r4", 4) + &copy_flags));
         network.run_json(&account.format_command("reconcile", ""));
         let connection = Connection::open(&account.state_path).unwrap();
@@ -145,7 +138,10 @@ fn rebuilt_file_stores_the_receipts_of_the_earlier_payments() {
     let account = Account::generate(&network, "bank");
     network.run_json(&account.write_rows(&network, 1..=3));
     fs::remove_file(&account.state_path).unwrap();
-    network.run_json(&account.format_command("reconcile", "--adopt-state"));
+    network.run_json(&account.format_command(
+        "reconcile",
+        &format!("--adopt-state {}", network.get_network().id),
+    ));
     network.run_json(&account.write_rows(&network, 4..=5));
     let connection = Connection::open(&account.state_path).unwrap();
     let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
@@ -211,17 +207,16 @@ fn reload_during_an_outage_does_not_change_whether_receipts_are_served() {
         network.stop_validator(index, Signal::KILL);
     }
     gateway.reload_config();
-    let (lookup, payment) = ("GET /v1/payments/r1", "PUT /v1/payments/r1");
     assert_eq!(
-        gateway.client.request_json(payment, &format_payment(1)),
+        gateway.client.request_json(PAYMENT, &format_payment(1)),
         expected
     );
-    assert_eq!(gateway.client.request_json(lookup, ""), expected);
+    assert_eq!(gateway.client.look_up("r1"), expected);
 
     gateway.stop(Signal::KILL);
     let gateway = GatewayProcess::spawn(&network, &account, 0, "--timeout 2");
     gateway.reload_config();
-    assert_eq!(gateway.client.request_json(lookup, "").0, 503);
+    assert_eq!(gateway.client.look_up("r1").0, 503);
 }
 
 #[test]
@@ -237,6 +232,6 @@ fn known_issue_gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
         network.stop_validator(index, Signal::KILL);
     }
     send_signal(gateway.child.id(), Signal::CONT);
-    let (status, _) = gateway.client.request_json("GET /v1/payments/r1", "");
+    let (status, _) = gateway.client.look_up("r1");
     assert_ne!(status, 200, "known issue: it sees an ordinary outage");
 }

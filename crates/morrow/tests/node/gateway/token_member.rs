@@ -24,7 +24,7 @@ fn hub_of_a_removed_member_reads_no_later_block() {
     network.read_output("reconfigure rehearse --directory . --add 1 --remove 3 --no-submit");
     network.spawn(4, network.create_validator_command(4));
     let mut future_blocks = removed.client.stream_blocks("from_height=1000000000");
-    let request = (removed.client).format_request("PUT /v1/payments/r1", &format_payment(1));
+    let request = (removed.client).format_request(PAYMENT, &format_payment(1));
     let mut unfinished = removed
         .client
         .send_bytes(request.trim_end_matches('}'))
@@ -47,11 +47,7 @@ fn hub_of_a_removed_member_reads_no_later_block() {
 
     removed.stop(Signal::TERM);
     let removed = GatewayProcess::start(&network, &accounts[1], "--token-member 3");
-    for line in [
-        "GET /v1/blocks?from_height=1",
-        "GET /v1/payments/r1",
-        "PUT /v1/payments/r1",
-    ] {
+    for line in ["GET /v1/blocks?from_height=1", LOOKUP, PAYMENT] {
         (removed.client).assert_error(line, &format_payment(1), 401, "member 3, which has left");
     }
 }

@@ -57,6 +57,8 @@ fn torn_copy_is_refused_by_concurrent_and_later_commands() {
         "it is damaged",
     );
     std::fs::remove_file(&account.state_path).unwrap();
-    network.run_json(&format!("{command} --adopt-state"));
+    let flag = format!("--adopt-state {}", network.get_network().id);
+    network.run_json(&account.format_command("reconcile", &flag));
+    network.run_json(&command);
     account.assert_paid(&network, 1..=3000);
 }

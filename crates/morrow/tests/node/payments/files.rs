@@ -35,17 +35,17 @@ fn amount_with_a_comma_is_refused() {
     let mut files = ends
         .map(|end| format!("{header}\nINV-1,KEY,EUR,{end}\r\n"))
         .to_vec();
-    files.push("receiver,currency,amount,reference,memo\nKEY,EUR,1,250,INV-1".to_owned());
+    files.push("receiver,currency,amount,reference,memo\nKEY,EUR,1,250,INV-1\n".to_owned());
     for text in files {
         let output = network.run_client(&account.write_csv(&network, &text));
         assert_failure(&output, 1, "may be one amount with a comma");
     }
     let rows =
         "a,KEY,EUR,1,\"250\"\nb,KEY,EUR,2,20270105\nc,KEY,EUR,3,1/5/2027\nd,KEY,EUR,4,5.1.2027";
-    network.run_json(&account.write_csv(&network, &format!("{header}\n{rows}")));
-    let text = format!("{header}\ne,KEY,EUR,5,250").replace(',', ";");
+    network.run_json(&account.write_csv(&network, &format!("{header}\n{rows}\n")));
+    let text = format!("{header}\ne,KEY,EUR,5,250\n").replace(',', ";");
     network.run_json(&account.write_csv(&network, &text));
-    let text = "memo;reference;receiver;currency;amount\n;f;KEY;EUR;6";
+    let text = "memo;reference;receiver;currency;amount\n;f;KEY;EUR;6\n";
     network.run_json(&account.write_csv(&network, text));
     account.assert_paid(&network, 1..=6);
 }
@@ -68,87 +68,13 @@ fn rewritten_reference_is_not_paid_again() {
         let write_row = |[reference, memo]: [&str; 2]| {
             account.write_csv(
                 &network,
-                &format!("{HEADER}{reference},KEY,{amount},EUR,{memo}"),
+                &format!("{HEADER}{reference},KEY,{amount},EUR,{memo}\n"),
             )
         };
         network.run_json(&write_row(original));
         assert_failure(&network.run_client(&write_row(rewritten)), 1, original[0]);
     }
     account.assert_paid(&network, 1..=cases.len() as u64);
-}
-
-#[test]
-fn recurring_payment_needs_no_flag_and_the_flag_allows_one_reference() {
-    let network = TestNetwork::start(&[]);
-    let account = Account::generate(&network, "bank");
-    let write_rows = |references: &[&str]| {
-        let rows = references
-            .iter()
-            .map(|reference| format!("{reference},KEY,1,EUR,rent\n"));
-        account.write_csv(&network, &(HEADER.to_owned() + &rows.collect::<String>()))
-    };
-    network.run_json(&write_rows(&[
-        "RENT-1",
-        "1001",
-        "2027-01-02",
-        "1.10",
-        "1.20",
-    ]));
-    network.run_json(&write_rows(&["RENT-2", "1002", "2027-02-01"]));
-    let command = write_rows(&["1.1", "1.2"]) + " --allow-repeat 1.1";
-    assert_failure(
-        &network.run_client(&command),
-        1,
-        "\"1.2\" may be the earlier payment",
-    );
-    network.run_json(&format!("{command} --allow-repeat 1.2"));
-    account.assert_paid(&network, [1; 10]);
-}
-
-#[test]
-fn reference_without_its_quote_or_accents_is_refused_after_a_restore() {
-    let network = TestNetwork::start(&[]);
-    let account = Account::generate(&network, "bank");
-    network.run_json(&account.format_command("reconcile", ""));
-    let backup = account.read_state();
-    let write_rows = |references: [&str; 2]| {
-        let rows = references.map(|reference| format!("{reference},KEY,1,EUR,\n"));
-        account.write_csv(&network, &(HEADER.to_owned() + &rows.concat()))
-    };
-    network.run_json(&write_rows(["'INV-1001", "Müller-1001"]));
-    account.restore_state(&backup);
-    for (rewritten, original) in [("INV-1001", "'inv-1001"), ("Muller-1001", "müller-1001")] {
-        let output = network.run_client(&write_rows(["INV-1002", rewritten]));
-        assert_failure(&output, 1, original);
-    }
-    account.assert_paid(&network, [1; 2]);
-    network.run_json(&write_rows(["INV-1002", "Muller-1002"]));
-    network.run_json(&(write_rows(["INV-1001", "Muller-1002"]) + " --allow-repeat INV-1001"));
-    account.assert_paid(&network, [1; 5]);
-}
-
-#[test]
-fn file_whose_rows_resemble_each_other_is_refused_whole() {
-    let network = TestNetwork::start(&[]);
-    let account = Account::generate(&network, "bank");
-    let rows = Vec::from_iter((1..=12).map(|number| format!("7.{number},KEY,1,EUR,\n")));
-    let commands = [rows.concat(), rows.into_iter().rev().collect()]
-        .map(|rows| account.write_csv(&network, &(HEADER.to_owned() + &rows)));
-    for command in &commands {
-        for flags in ["", "--allow-repeat 7.1"] {
-            assert_failure(
-                &network.run_client(&format!("{command} {flags}")),
-                1,
-                "nothing was submitted",
-            );
-        }
-    }
-    account.assert_paid(&network, []);
-    network.run_json(&format!(
-        "{} --allow-repeat 7.1 --allow-repeat 7.10",
-        commands[0]
-    ));
-    account.assert_paid(&network, [1; 12]);
 }
 
 #[test]
@@ -232,9 +158,9 @@ fn conflict_with_an_attempt_refuses_the_file_without_a_quorum_of_nodes() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     account.write_old_state(&network, morrow_client::get_unix_ms());
-    let command = account.write_csv(&network, &format!("{HEADER}r1,KEY,9,EUR,\nr2,KEY,2,EUR,"));
+    let command = account.write_csv(&network, &format!("{HEADER}r1,KEY,9,EUR,\nr2,KEY,2,EUR,\n"));
     let [first, second] = [0, 1].map(|index| network.get_address(index, 1));
-    let flags = format!(" --adopt-state --node http://{first} --node http://{second}");
+    let flags = format!(" --node http://{first} --node http://{second}");
     assert_failure(
         &network.run_client(&(command + &flags)),
         1,

@@ -103,9 +103,12 @@ fn restored_state_file_is_refused_on_a_successor_network_until_it_is_reconciled(
     }
     network.run_json(&account.format_command("reconcile", ""));
     assert!(
-        run_on_successor(account.format_command("reconcile", "--switch-network"))
-            .status
-            .success()
+        run_on_successor(account.format_command(
+            "reconcile",
+            &format!("--switch-network {}", network.get_network().id)
+        ))
+        .status
+        .success()
     );
     assert_failure(
         &run_on_successor(account.format_single("r2", 2)),
@@ -130,12 +133,21 @@ fn unknown_random_id_stops_a_migrated_or_adopted_file_until_it_is_confirmed() {
     });
     migrated.write_old_state(&network, get_unix_ms());
     fs::remove_file(&adopted.state_path).unwrap();
-    for account in [&migrated, &adopted] {
-        for flag in [" --adopt-state", ""] {
-            let output = network.run_client(&(account.format_single("r2", 2) + flag));
-            assert_failure(&output, 1, "cannot account for");
+    adopted.adopt_state(&network, "adopted.key.state");
+    let transfers = network.read_ordered_transfers();
+    for (account, transfer) in [&migrated, &adopted].into_iter().zip(&transfers) {
+        let [flag, other_flag] = [transfer, &transfers[2]]
+            .map(|it| format!("--ignore-unknown-ids {}", it["id"].as_str().unwrap()));
+        for line in [
+            account.format_single("r2", 2),
+            account.format_command("reconcile", &other_flag),
+            account.format_single("r2", 2),
+        ] {
+            assert_failure(&network.run_client(&line), 1, &flag);
         }
-        network.run_json(&account.format_command("reconcile", "--ignore-unknown-ids"));
+        let command = account.format_command("reconcile", &flag);
+        network.run_json(&command);
+        assert_failure(&network.run_client(&command), 1, "omit the flag");
     }
     for account in [migrated, adopted, original] {
         network.run_json(&account.format_single("r3", 3));
@@ -156,7 +168,10 @@ fn payment_of_an_earlier_release_stays_paid_without_its_state_file() {
     let run_on_other =
         |line: &str| network.run_json(&line.replace("--directory .", &directory_flag));
     network.run_json(&account.format_command("reconcile", ""));
-    run_on_other(&account.format_command("reconcile", "--switch-network"));
+    run_on_other(&account.format_command(
+        "reconcile",
+        &format!("--switch-network {}", network.get_network().id),
+    ));
     let id = run_on_other(&command)[0]["id"].take();
     account.restore_state(&backup);
     network.run_json(&command.replace(

@@ -9,6 +9,7 @@ mod outputs;
 mod property;
 mod records;
 mod recovery;
+mod reruns;
 mod single;
 pub mod sources;
 
@@ -16,13 +17,16 @@ use std::fs;
 use std::path::PathBuf;
 
 use morrow_client::get_unix_ms;
-use morrow_crypto::PublicKey;
+use morrow_crypto::{PublicKey, SigningKey};
+use morrow_payments::{StateFile, Timestamp};
 use morrow_types::MAX_ID_LEAD_MS;
 use serde_json::Value;
 
 use crate::support::{TestNetwork, wait_until};
 
 pub const HEADER: &str = "reference,receiver,amount,currency,memo\n";
+/// A creation time that precedes every payment, so that all files of a test count as reruns of one.
+pub const CREATED: &str = "2000-01-01T00:00:00Z";
 pub const SHORT_LIFETIME: [&str; 2] = ["--transfer-lifetime-ms", "10000"];
 
 /// A key from `keygen`, in the file `NAME.key`. It pays itself.
@@ -77,7 +81,7 @@ impl Account {
     pub fn write_csv(&self, network: &TestNetwork, text: &str) -> String {
         let name = format!("{:016x}.csv", rand::random::<u64>());
         network.write_file(&name, text.replace("KEY", &self.key.to_string()));
-        self.format_command("submit", &format!("--file {name}"))
+        self.format_command("submit", &format!("--file {name} --created {CREATED}"))
     }
 
     /// Like [`Self::write_csv`], for rows in which reference `rN` has the amount N.
@@ -90,6 +94,34 @@ impl Account {
             .into_iter()
             .map(|amount| format!("r{amount},KEY,{amount},EUR,\n"));
         self.write_csv(network, &(HEADER.to_owned() + &rows.collect::<String>()))
+    }
+
+    fn open_state_file(&self, network: &TestNetwork, name: &str) -> anyhow::Result<StateFile> {
+        let key_file = network.read_file(&format!("{}.key", self.name));
+        let key_file: Value = serde_json::from_slice(&key_file).unwrap();
+        let seed = hex::decode(key_file["secret_key"].as_str().unwrap()).unwrap();
+        let key = SigningKey::from_seed(seed.try_into().unwrap());
+        StateFile::open(
+            &network.directory.path().join(name),
+            &key,
+            &network.get_network(),
+            true,
+        )
+    }
+
+    /// Adopts the state file `name` if it is missing, without reading the log. Returns its flag.
+    pub fn adopt_state(&self, network: &TestNetwork, name: &str) -> String {
+        if !network.directory.path().join(name).exists() {
+            self.open_state_file(network, name).unwrap();
+        }
+        format!(" --state {name}")
+    }
+
+    /// Returns the flag that skips the pruned blocks that the key's own state file has not read.
+    pub fn format_skip_flag(&self, network: &TestNetwork) -> String {
+        let state_file = self.open_state_file(network, &format!("{}.key.state", self.name));
+        let height = futures::executor::block_on(state_file.unwrap().get_next_height());
+        format!("--skip-pruned {}", height.unwrap())
     }
 
     pub fn read_state(&self) -> Vec<u8> {
@@ -118,6 +150,11 @@ impl Account {
         let amounts = self.list_amounts(&network.read_ordered_transfers());
         assert_eq!(amounts, Vec::from_iter(expected));
     }
+}
+
+/// Returns `command` for a file that is made now.
+pub fn set_created_to_now(command: &str) -> String {
+    command.replace(CREATED, &Timestamp(get_unix_ms()).to_string())
 }
 
 pub fn wait_for_time(unix_ms: u64) {

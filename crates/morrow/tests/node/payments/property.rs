@@ -78,7 +78,7 @@ fn kill_at_every_step_and_rerun_pays_once() {
         for kill_step in (index + 1..).step_by(THREAD_COUNT as usize) {
             let account = Account::generate(network, &format!("bank-{kill_step}"));
             account.write_old_state(network, morrow_client::get_unix_ms());
-            let line = account.write_rows(network, 1..=2) + " --adopt-state";
+            let line = account.write_rows(network, 1..=2);
             let output = fixture
                 .spawn_client(&line, kill_step)
                 .wait_with_output()
@@ -216,7 +216,8 @@ impl<'a> Scenario<'a> {
         };
         let kill_step = random.random_range(1..120) * u64::from(random.random_bool(0.5));
         let copy = random.random_range(0..2);
-        let line = format!("{line} --adopt-state --state {}", self.get_state_name(copy));
+        let line =
+            line + &(self.account).adopt_state(&self.fixture.network, &self.get_state_name(copy));
         Submission {
             child: self.fixture.spawn_client(&line, kill_step),
             rows,

@@ -47,10 +47,10 @@ fn second_state_file_pays_nothing_again() {
         1,
         "it is missing",
     );
-    network.run_json(&format!("{command} --state other --adopt-state"));
+    network.run_json(&(command.clone() + &account.adopt_state(&network, "other")));
     wait_for_time(slot_end_ms);
     network.run_json(&command);
-    network.run_json(&format!("{command} --state third --adopt-state"));
+    network.run_json(&(command.clone() + &account.adopt_state(&network, "third")));
     account.assert_paid(&network, 1..=3);
 }
 
@@ -72,7 +72,7 @@ fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
     };
     let mut first = spawn("");
     wait_for_time(slot_end_ms);
-    let mut second = spawn("--state copy --adopt-state --validator 1");
+    let mut second = spawn("--state copy --validator 1");
     network.start_validators(2..4);
     assert!(first.wait().unwrap().success() & second.wait().unwrap().success());
     account.assert_paid(&network, 1..=20);
@@ -91,9 +91,10 @@ fn reference_is_not_paid_again_on_a_successor_network() {
         1,
         &format!("was paid on network {}", network.get_network().id),
     );
-    network.run_json(&redirect(
-        account.format_command("reconcile", "--switch-network"),
-    ));
+    network.run_json(&redirect(account.format_command(
+        "reconcile",
+        &format!("--switch-network {}", network.get_network().id),
+    )));
     network.run_json(&redirect(account.write_rows(&network, [2])));
     account.assert_paid(&successor, [2]);
 }

@@ -1,6 +1,6 @@
 //! Every payment with an unknown result has a way forward.
 
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 
 use morrow_client::get_unix_ms;
 use morrow_crypto::hash_parts;
@@ -19,7 +19,8 @@ impl Account {
     pub fn write_old_state(&self, network: &TestNetwork, created_ms: u64) -> TransferId {
         let id = TransferId::new(created_ms, &rand::random());
         let digest = hash_parts(&[id.as_bytes(), &self.key.0, &1u64.to_le_bytes(), b"EUR"]);
-        let file = json!({ "inode": 0, "created_at": std::time::SystemTime::now() });
+        let metadata = self.state_path.metadata().unwrap();
+        let file = json!({ "inode": metadata.ino(), "created_at": metadata.created().ok() });
         let header = json!({ "format_version": 2, "network_id": network.get_network().id, "sender": self.key, "file": file });
         let entry = json!(["r1", { "id": id, "digest": digest }]);
         self.restore_state(format!("{header}\n{entry}\n").as_bytes());
@@ -63,7 +64,7 @@ fn migrated_attempt_is_resumed_replaced_or_given_up() {
     let network = TestNetwork::start(&[]);
     let [current, expired, early] =
         ["current", "expired", "early"].map(|name| Account::generate(&network, name));
-    let format_submit = |account: &Account| account.write_rows(&network, [1]) + " --adopt-state";
+    let format_submit = |account: &Account| account.write_rows(&network, [1]);
     let id = current.write_old_state(&network, get_unix_ms());
     assert_eq!(
         network.run_json(&format_submit(&current))[0]["id"],
@@ -143,7 +144,7 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
         String::from_utf8_lossy(&network.run_client(&lookup).stderr).contains("pruned")
     });
 
-    let format_submit = |account: &Account| account.write_rows(&network, [1]) + " --adopt-state";
+    let format_submit = |account: &Account| account.write_rows(&network, [1]);
     // `reconcile --skip-unread` of release 0.2.0 moved the cursor of a restored file past r1.
     restored.write_format_3_state(&format!(
         "INSERT INTO networks (id, next_height, read_ms) VALUES (x'{}', {}, {})",
@@ -165,26 +166,33 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
     let mut nodes = network.read_nodes();
     nodes.nodes[3].url = format!("http://{}", network.get_address(TWIN, 1));
     network.write_file("unreachable.json", serde_json::to_vec(&nodes).unwrap());
-    let command = paid.format_command("reconcile", "--skip-pruned --nodes unreachable.json");
+    let command = paid.format_command(
+        "reconcile",
+        &(paid.format_skip_flag(&network) + " --nodes unreachable.json"),
+    );
     assert_failure(&network.run_client(&command), 1, "no block was skipped");
-    let reconcile = |account: &Account, flags| {
+    let reconcile = |account: &Account, flags: &str| {
         network
             .run_json(&account.format_command("reconcile", flags))
             .remove(0)
     };
     for account in [&paid, &unsent] {
+        let flag = account.format_skip_flag(&network);
         assert_eq!(
-            reconcile(account, "--skip-pruned")["unknown_references"],
+            reconcile(account, &flag)["unknown_references"],
             json!(["r1"])
         );
+        let output = network.run_client(&account.format_command("reconcile", &flag));
+        assert_failure(&output, 1, "the first unread block is");
         let output = network.run_client(&(format_submit(account) + " --timeout 5"));
         assert_failure(&output, 1, "with the --archive or the --receipt");
     }
     reconcile(&paid, "--receipt receipt.json");
     assert_eq!(network.run_json(&format_submit(&paid))[0]["id"], json!(id));
     paid.restore_state(&backup);
+    paid.open_state_file(&network, "paid.key.state").unwrap();
     for (account, expected_id) in [(&paid, &json!(id)), (&restored, &original["id"])] {
-        reconcile(account, "--archive archive --adopt-state");
+        reconcile(account, "--archive archive");
         assert_eq!(
             network.run_json(&format_submit(account))[0]["id"],
             *expected_id

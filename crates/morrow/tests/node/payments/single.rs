@@ -120,7 +120,9 @@ async fn tasks_that_share_a_payer_agree_on_each_reference() {
                 PaymentStatus::Paid { settlement, .. } if is_ordered => {
                     assert_eq!(settlement.sequence, receipt.get_sequence())
                 }
-                PaymentStatus::Refused(Refusal::OtherContents) if !is_ordered => {}
+                PaymentStatus::Refused(
+                    Refusal::PaidWithOtherContents { .. } | Refusal::PendingWithOtherContents(_),
+                ) if !is_ordered => {}
                 other => panic!("r{index} with amount {amount} has status {other:?}"),
             }
         }

@@ -73,7 +73,10 @@ fn state_file_that_has_read_lost_blocks_is_refused() {
         }
     }
     std::fs::remove_file(&behind.state_path).unwrap();
-    network.run_json(&(behind.format_single("r1", 1) + " --adopt-state"));
+    network.run_json(
+        &(behind.format_single("r1", 1)
+            + &behind.adopt_state(&network, &format!("{}.key.state", behind.name))),
+    );
     behind.assert_paid(&network, [1]);
 }
 
@@ -159,7 +162,7 @@ fn archives_and_receipts_of_different_branches_are_not_joined() {
         ("current", "--receipt lost.json", Some("may be one of them")),
         ("current", "--archive start --archive rest", None),
     ] {
-        let flags = format!("--state {state} --adopt-state {flags}");
+        let flags = account.adopt_state(&network, state) + " " + flags;
         let command = account.format_command("reconcile", &flags);
         match expected_error {
             Some(expected) => assert_failure(&network.run_client(&command), 1, expected),
@@ -186,7 +189,8 @@ fn lost_import_is_noticed_below_a_current_one() {
     let mut network = start_with_backups(&SHORT_LIFETIME);
     let account = Account::generate(&network, "bank");
     let pay_reference = |network: &TestNetwork, reference: &str, name: &str| {
-        let flags = format!(" --state {name}.state --adopt-state --receipt {name}.json");
+        let flags = account.adopt_state(network, &format!("{name}.state"))
+            + &format!(" --receipt {name}.json");
         let output = network.run_json(&(account.format_single(reference, 1) + &flags));
         output[0]["height"].as_u64().unwrap()
     };
@@ -201,7 +205,7 @@ fn lost_import_is_noticed_below_a_current_one() {
     let height = pay_reference(&network, "r2", "current");
     export_archive(&network, "start", 1, lost_height - 1);
     let import_and_repeat = |network: &TestNetwork, state: &str, imports: &[&str], reference| {
-        let flags = format!(" --state {state} --adopt-state ");
+        let flags = account.adopt_state(network, state) + " ";
         for import in imports {
             network.run_json(&account.format_command("reconcile", &(flags.clone() + import)));
         }
@@ -233,9 +237,10 @@ fn lost_import_is_noticed_below_a_current_one() {
     }
     // The archive shows the file the recovery, and one node cannot confirm the pruned block.
     write_lone_node_list(&network);
+    account.adopt_state(&network, "lone");
     let state = "lone --nodes lone.json --validator 0";
     for import in [lost, current, "--archive start"] {
-        let flags = format!("--state {state} --adopt-state {import}");
+        let flags = format!("--state {state} {import}");
         network.run_json(&account.format_command("reconcile", &flags));
     }
     let command = format!(
@@ -266,7 +271,7 @@ fn client_that_reaches_one_node_pays_after_importing_a_pruned_receipt() {
         VALIDATOR_COUNT,
         output[0]["height"].as_u64().unwrap(),
     );
-    for flags in ["--skip-pruned", "--receipt r1.json"] {
+    for flags in [&account.format_skip_flag(&network), "--receipt r1.json"] {
         network.run_json(&account.format_command("reconcile", flags));
     }
     write_lone_node_list(&network);
@@ -343,7 +348,7 @@ fn client_that_reaches_one_node_pays_after_a_move_and_an_import() {
     let reconcile = account.format_command("reconcile", "");
     network.run_json(&reconcile);
     move_validators(&mut network);
-    let other = " --state other.state --adopt-state";
+    let other = &account.adopt_state(&network, "other.state");
     let output = network.run_json(&(account.format_single("r1", 1) + other));
     let height = output[0]["height"].as_u64().unwrap();
     network.read_blocks(0, height + 5);
@@ -397,18 +402,18 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     let mut network = start_with_backups(&SHORT_LIFETIME);
     let [lost, copied, unused, idle] =
         ["lost", "copied", "unused", "idle"].map(|name| Account::generate(&network, name));
-    let format_copy_command = |line: String| line + " --state copy.state --adopt-state";
     network.run_json(&lost.format_single("r1", 1));
     let skipping = Account::generate(&network, "skipping");
     network.run_json(&skipping.format_single("r1", 1));
-    network.run_json(&skipping.format_command("reconcile", "--skip-pruned"));
+    network.run_json(&skipping.format_command("reconcile", &skipping.format_skip_flag(&network)));
     network.read_blocks(0, 100);
     for account in [&copied, &unused] {
         network.run_json(&account.format_command("reconcile", ""));
     }
     let lost_height = network.get_metric(0, "morrow_durable_height") as u64;
     restore_backups(&mut network);
-    network.run_json(&format_copy_command(copied.format_single("r1", 1)));
+    network
+        .run_json(&(copied.format_single("r1", 1) + &copied.adopt_state(&network, "copy.state")));
     let paid_height = network.run_json(&idle.format_single("r1", 1))[0]["height"].take();
     network.write_file("old-branch.state", idle.read_state());
     // With branch 0, its last transfer was lost and then replaced at the same height.
@@ -438,7 +443,7 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     }
     let output = network.run_client(&(idle.format_single("r3", 3) + " --state old-branch.state"));
     assert_failure(&output, 1, "cannot confirm");
-    network.run_json(&copied.format_command("reconcile", "--skip-pruned"));
+    network.run_json(&copied.format_command("reconcile", &copied.format_skip_flag(&network)));
     network.run_json(&copied.format_single("r2", 2));
 }
 
@@ -461,7 +466,8 @@ fn repeat_payment_after_uncertified_loss(
     };
     network.start_validators(0..VALIDATOR_COUNT);
     let account = Account::generate(&network, "bank");
-    let copy_command = account.format_single("r2", 2) + " --state copy.state --adopt-state";
+    let copy_command =
+        account.format_single("r2", 2) + &account.adopt_state(&network, "copy.state");
     let paid_height = network.run_json(&copy_command)[0]["height"]
         .as_u64()
         .unwrap();
@@ -545,7 +551,7 @@ fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
     network.start_validators(3..4);
     let output = network.run_client(&account.format_single("r2", 2));
     assert_failure(&output, 1, "--skip-pruned");
-    network.run_json(&account.format_command("reconcile", "--skip-pruned"));
+    network.run_json(&account.format_command("reconcile", &account.format_skip_flag(&network)));
     network.run_json(&account.format_single("r2", 2));
 }
 
@@ -556,12 +562,13 @@ fn reset_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>) {
 
 /// Like [`reset_anchors`], but writes `value` to each field.
 fn set_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>, value: u64) {
-    // They follow the row's prefix and the number of networks.
-    const OFFSET: usize = 16 + 4;
+    // In a file without attempts, they follow the first network's `unknown_id` at this offset.
+    const UNKNOWN_ID_OFFSET: usize = 124;
     let connection = rusqlite::Connection::open(path).unwrap();
     let query = "SELECT summary FROM account";
     let mut summary: Vec<u8> = connection.query_one(query, (), |row| row.get(0)).unwrap();
-    for field in &mut summary[OFFSET..].as_chunks_mut().0[indexes] {
+    let offset = UNKNOWN_ID_OFFSET + 1 + 16 * usize::from(summary[UNKNOWN_ID_OFFSET]);
+    for field in &mut summary[offset..].as_chunks_mut().0[indexes] {
         assert_ne!(std::mem::replace(field, value.to_le_bytes()), [0; 8]);
     }
     let values = (&summary, crc32fast::hash(&summary));

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::history::Answer;
 use crate::client_support::parse_json_lines;
-use crate::gateway::HttpClient;
+use crate::gateway::{HttpClient, LOOKUP, PAYMENT, format_lookup};
 use crate::payments::{Account, HEADER};
 use crate::support::TestNetwork;
 
@@ -23,14 +23,14 @@ impl Request {
         let reference = &self.reference;
         let payment = json!({ "reference": reference, "memo": reference, "receiver": account.key, "amount": self.amount, "currency": "EUR" });
         let (line, body) = match (self.amount, self.is_batch) {
-            (None, _) => (format!("GET /v1/payments/{reference}"), String::new()),
-            (_, false) => (format!("PUT /v1/payments/{reference}"), payment.to_string()),
+            (None, _) => (LOOKUP, format_lookup(reference)),
+            (_, false) => (PAYMENT, payment.to_string()),
             (_, true) => (
-                "POST /v1/batches".to_owned(),
+                "POST /v1/batches",
                 json!({ "payments": [payment] }).to_string(),
             ),
         };
-        let Some((_, text)) = client.try_request(&line, &body) else {
+        let Some((_, text)) = client.try_request(line, &body) else {
             return Answer::Unknown;
         };
         let body: Value = text.parse().unwrap();
@@ -48,7 +48,10 @@ impl Request {
             }
             Some("not_found") => Answer::NotFound,
             Some("pending") => Answer::Pending,
-            Some("conflict") if text.contains("other contents") => Answer::OtherContents,
+            Some("conflict") if result["reference_status"] == "paid" => {
+                Answer::PaidWithOtherContents
+            }
+            Some("conflict") if result["reference_status"] == "pending" => Answer::OtherContents,
             Some("unavailable" | "receipt_unavailable" | "unknown_result") => Answer::Unknown,
             _ => panic!("{self:?} got {text}"),
         }
@@ -59,8 +62,8 @@ impl Request {
         let command = if self.is_batch {
             account.write_csv(
                 network,
-                &format!("{HEADER}{reference},KEY,{amount},EUR,{reference}"),
-            )
+                &format!("{HEADER}{reference},KEY,{amount},EUR,{reference}\n"),
+            ) + &format!(" --allow-repeat {reference}")
         } else {
             format!(
                 "{} --memo {reference}",
@@ -74,9 +77,9 @@ impl Request {
                 let line = parse_json_lines(&output.stdout).remove(0);
                 Answer::from_position(&line["id"], &line["sequence"])
             }
+            Some(1) if error.contains("is already paid") => Answer::PaidWithOtherContents,
             Some(1) if error.contains("was submitted with other contents") => Answer::OtherContents,
             Some(1) if !error.contains("another spelling") => Answer::Unknown,
-            Some(1) if self.is_batch => Answer::OtherSpelling,
             _ => panic!("{self:?} got {output:?}"),
         }
     }

@@ -13,8 +13,8 @@ pub enum Answer {
     NotFound,
     Pending,
     OtherContents,
-    /// Only a CSV row can get this.
-    OtherSpelling,
+    /// The same, with the claim that the reference is paid.
+    PaidWithOtherContents,
     /// The answer claims nothing.
     Unknown,
 }
@@ -91,9 +91,7 @@ pub fn check_history(operations: &[Operation], blocks: &[Value], max_attempt_age
                 Some(payment) => Some(payment.amount) != *amount,
                 None => attempts.any(|it| it.amount != *amount),
             },
-            Answer::OtherSpelling => earlier_requests().any(|it| {
-                it.reference != *reference && it.reference.eq_ignore_ascii_case(reference)
-            }),
+            Answer::PaidWithOtherContents => payment.is_some_and(|it| Some(it.amount) != *amount),
             Answer::Unknown => true,
         };
         assert!(is_true, "{operation:?} contradicts {payment:?}");

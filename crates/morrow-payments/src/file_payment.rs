@@ -1,0 +1,206 @@
+//! Checks all rows of a file together, and then pays them in chunks.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use anyhow::Result;
+
+use crate::decision::{Decision, record_attempt};
+use crate::file_rule::FileRule;
+use crate::state_file::{HistoryScan, Tables};
+use crate::{Order, Payer, PaymentStatus, StateFile, Timestamp, UnknownResult};
+
+/// Rows that are recorded, signed and sent together.
+pub struct Chunk {
+    orders: Arc<[Order]>,
+    /// By the index of the order. To save memory, it is empty if no order has a status.
+    statuses: Vec<Option<PaymentStatus>>,
+}
+
+impl Chunk {
+    /// Returns the rows.
+    pub fn get_orders(&self) -> &[Order] {
+        &self.orders
+    }
+
+    /// Iterates over the rows, each with the status that the check gave it. One without needs sending.
+    pub fn iter_rows(&self) -> impl Iterator<Item = (&Order, Option<&PaymentStatus>)> {
+        let get_status = |index| self.statuses.get(index).and_then(Option::as_ref);
+        (self.orders.iter().enumerate()).map(move |(index, order)| (order, get_status(index)))
+    }
+
+    fn iter_open_orders(&self) -> impl Iterator<Item = &Order> {
+        (self.iter_rows()).filter_map(|(order, status)| status.is_none().then_some(order))
+    }
+
+    fn decide_open_orders(&mut self, decide: impl Fn(&Order) -> Option<PaymentStatus>) {
+        for (index, order) in self.orders.iter().enumerate() {
+            if self.statuses.get(index).is_none_or(Option::is_none)
+                && let Some(status) = decide(order)
+            {
+                self.statuses.resize(self.orders.len(), None);
+                self.statuses[index] = Some(status);
+            }
+        }
+    }
+}
+
+/// A file's rule, which the transactions that record its attempts keep current. Another process can
+/// therefore not pay a rewriting of the file between its check and its payment.
+pub(crate) struct FileGuard {
+    rule: FileRule,
+    /// The first row of the state file that `rule` has not seen.
+    next_row_id: u64,
+}
+
+impl FileGuard {
+    /// Like [`record_attempt`], but refuses a new row that breaks the rule by now.
+    pub fn record_attempt(
+        &mut self,
+        tables: &mut Tables,
+        row: &Order,
+        decision: Decision,
+    ) -> Result<Decision> {
+        let Decision::New(tag) = decision else {
+            return record_attempt(tables, row, decision);
+        };
+        tables.visit_new_payments(self.next_row_id, |payment| self.rule.add_payment(payment))?;
+        self.rule.add_row_tag(tag);
+        let decision = match self.rule.check_unpaid_row(row) {
+            Some(refusal) => Decision::Refused {
+                refusal,
+                is_final: false,
+            },
+            None => record_attempt(tables, row, decision)?,
+        };
+        self.next_row_id = tables.get_next_row_id();
+        Ok(decision)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct SharedFileGuard(Arc<Mutex<FileGuard>>);
+
+impl SharedFileGuard {
+    pub fn lock_guard(&self) -> MutexGuard<'_, FileGuard> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// A file whose rows are checked.
+pub struct FilePayment<'a> {
+    payer: &'a Payer,
+    chunks: Vec<Chunk>,
+    guard: SharedFileGuard,
+}
+
+impl<'a> FilePayment<'a> {
+    /// Checks the rows in `chunks`, and sends nothing. Each row's origin must have `created`.
+    pub async fn check_file(
+        payer: &'a Payer,
+        chunks: Vec<Arc<[Order]>>,
+        created: Timestamp,
+    ) -> Result<Self> {
+        let state_file = payer.get_state_file();
+        let (mut checked, mut row_tags) = (Vec::new(), HashSet::new());
+        row_tags.reserve(chunks.iter().map(|orders| orders.len()).sum());
+        for orders in chunks {
+            let (mut statuses, tags) = payer.run_check(orders.clone()).await?.into_check_results();
+            if statuses.iter().all(Option::is_none) {
+                statuses = Vec::new();
+            }
+            row_tags.extend(tags);
+            checked.push(Chunk { orders, statuses });
+        }
+        let guard = FileGuard {
+            rule: FileRule::new(
+                created,
+                row_tags,
+                checked.iter().flat_map(Chunk::iter_open_orders),
+            ),
+            next_row_id: state_file.execute(|it| Ok(it.get_next_row_id())).await?,
+        };
+        let mut file = Self {
+            payer,
+            chunks: checked,
+            guard: SharedFileGuard(Arc::new(guard.into())),
+        };
+        if file.is_payable() && file.iter_rows().any(|(_, status)| status.is_none()) {
+            file.check_unpaid_rows(created).await?;
+        }
+        Ok(file)
+    }
+
+    /// Returns the rows, in the order of the file.
+    pub fn get_chunks(&self) -> &[Chunk] {
+        &self.chunks
+    }
+
+    /// Like [`Chunk::iter_rows`], for the whole file.
+    pub fn iter_rows(&self) -> impl Iterator<Item = (&Order, Option<&PaymentStatus>)> {
+        self.chunks.iter().flat_map(Chunk::iter_rows)
+    }
+
+    /// Returns whether each row is paid or may be sent. A row whose check has no result may be one
+    /// that refuses the file.
+    pub fn is_payable(&self) -> bool {
+        (self.iter_rows())
+            .all(|(_, status)| matches!(status, None | Some(PaymentStatus::Paid { .. })))
+    }
+
+    /// Like [`Payer::pay_orders`], for a chunk of a file that [`Self::is_payable`].
+    pub async fn pay_chunk(&self, chunk: &Chunk) -> Result<Vec<PaymentStatus>> {
+        let guard = Some(self.guard.clone());
+        self.payer.run_payment(chunk.orders.clone(), guard).await
+    }
+
+    /// Records that every row is paid, so that a later file may have equal rows.
+    pub async fn finish_file(&self) -> Result<()> {
+        for state_file in self.payer.iter_state_files() {
+            let mut next_row_id = Some(0);
+            while let Some(row_id) = next_row_id {
+                let guard = self.guard.clone();
+                let job = state_file.execute(move |tables| {
+                    let rule = &guard.lock_guard().rule;
+                    tables.finish_file_rows(row_id, |id| rule.lists_id(id))
+                });
+                next_row_id = job.await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_unpaid_rows(&mut self, created: Timestamp) -> Result<()> {
+        let latest = self.payer.wait_for_block_time(created).await;
+        if latest < created {
+            let cause = Arc::new(UnknownResult::FileAfterLatestBlock { created, latest });
+            let status = Some(PaymentStatus::Unknown { id: None, cause });
+            for chunk in &mut self.chunks {
+                chunk.decide_open_orders(|_| status.clone());
+            }
+            return Ok(());
+        }
+        for state_file in self.payer.iter_state_files() {
+            self.scan_history(state_file, created).await?;
+        }
+        let rule = &self.guard.lock_guard().rule;
+        for chunk in &mut self.chunks {
+            chunk.decide_open_orders(|row| rule.check_unpaid_row(row).map(PaymentStatus::Refused));
+        }
+        Ok(())
+    }
+
+    /// Each page has its own transaction, so that a long history delays no other process.
+    async fn scan_history(&self, state_file: &StateFile, created: Timestamp) -> Result<()> {
+        let mut next_page = Some(HistoryScan::new(state_file.get_network(), created));
+        while let Some(scan) = next_page {
+            let guard = self.guard.clone();
+            let job = state_file.execute(move |tables| {
+                let rule = &mut guard.lock_guard().rule;
+                tables.visit_history_page(scan, |payment| rule.add_payment(payment))
+            });
+            next_page = job.await?;
+        }
+        Ok(())
+    }
+}

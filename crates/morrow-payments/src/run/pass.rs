@@ -1,0 +1,95 @@
+//! Decides a run's open orders in one transaction of a state file.
+
+use std::sync::{Arc, Weak};
+
+use anyhow::{Context, Result};
+use morrow_types::Receipt;
+
+use crate::decision::{Decision, decide_order, record_attempt};
+use crate::file_payment::SharedFileGuard;
+use crate::state_file::Tables;
+use crate::{Order, StateFile, UnknownResult};
+
+/// What a pass over the open orders may conclude.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pass {
+    /// The state file may be behind the log, so only payments and final refusals count.
+    Offline,
+    /// The state file is current, so every refusal counts.
+    Check,
+    /// It also records an attempt for each order that stays open.
+    Send,
+}
+
+pub struct PassInput {
+    pub pass: Pass,
+    pub orders: Arc<[Order]>,
+    /// Those of the orders to decide.
+    pub indexes: Vec<usize>,
+    pub returns_receipts: bool,
+    pub file_guard: Option<SharedFileGuard>,
+}
+
+/// Each item has the index of its order.
+#[derive(Default)]
+pub struct PassOutput {
+    pub decisions: Vec<(usize, Decision)>,
+    pub receipts: Vec<(usize, Receipt)>,
+    /// Why [`Pass::Send`] has recorded no attempt. No order may be sent then.
+    pub blocking_cause: Option<UnknownResult>,
+}
+
+impl PassInput {
+    pub async fn run_pass(self, state_file: &StateFile) -> Result<PassOutput> {
+        // The job holds this weakly, so a cancelled call frees its orders and ends the job.
+        let input = Arc::new(self);
+        let weak_input = Arc::downgrade(&input);
+        let job =
+            state_file.execute(|tables| tables.run_cancellable(|it| decide_all(it, weak_input)));
+        job.await?.context("the job was cancelled")
+    }
+
+    fn record_attempt(
+        &self,
+        tables: &mut Tables,
+        order: &Order,
+        decision: Decision,
+    ) -> Result<Decision> {
+        match &self.file_guard {
+            Some(guard) => guard.lock_guard().record_attempt(tables, order, decision),
+            None => record_attempt(tables, order, decision),
+        }
+    }
+}
+
+/// Returns `None` once the caller has dropped `input`.
+fn decide_all(tables: &mut Tables, input: Weak<PassInput>) -> Result<Option<PassOutput>> {
+    let Some(input) = input.upgrade() else {
+        return Ok(None);
+    };
+    let mut output = PassOutput::default();
+    if input.pass == Pass::Send {
+        // The follower reports a blocking condition only after the commit that has moved the cursor.
+        let condition = tables.find_blocking_condition()?;
+        output.blocking_cause = condition.map(|it| UnknownResult::Blocked(it.to_string()));
+    }
+    for &index in &input.indexes {
+        if Arc::strong_count(&input) == 1 {
+            return Ok(None);
+        }
+        let order = &input.orders[index];
+        let mut decision = decide_order(tables, order)?;
+        if input.pass == Pass::Send && output.blocking_cause.is_none() {
+            decision = input.record_attempt(tables, order, decision)?;
+        }
+        if let Decision::Paid(settlement) = decision
+            && input.returns_receipts
+            && let Some(stored) = tables.get_receipt(settlement)?
+            && stored.has_valid_checksum
+        {
+            output.receipts.push((index, stored.receipt));
+        }
+        output.decisions.push((index, decision));
+    }
+    Ok(Some(output))
+}

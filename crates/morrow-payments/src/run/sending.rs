@@ -1,0 +1,246 @@
+//! Signs and sends the attempts of a run, and records their outcomes.
+
+use anyhow::{Result, bail};
+use morrow_client::{Outcome, UnknownCause};
+use morrow_types::{IdAge, Receipt, Transfer, TransferId};
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::PaymentRun;
+use crate::decision::Attempt;
+use crate::log::Progress;
+use crate::state_file::Tables;
+use crate::{PaymentStatus, UnknownResult};
+
+/// For fewer, waking a thread costs more processor time than the signatures.
+const MIN_SIGNATURES_PER_THREAD: usize = 128;
+
+/// The outcomes that the state file must learn.
+#[derive(Default)]
+struct Outcomes {
+    receipts: Vec<Receipt>,
+    expired_ids: Vec<TransferId>,
+}
+
+impl PaymentRun<'_> {
+    /// Sends the attempt of each open order. An order stays open if its id has expired, if another
+    /// transfer took the id, or if the submission that it joined has timed out. The record then decides
+    /// what follows.
+    pub(super) async fn send_attempts(&mut self, started_at: Instant) -> Result<()> {
+        if !self.has_open_orders() {
+            return Ok(());
+        }
+        let (log, transfers) = (self.log, self.sign_attempts().await?);
+        let recorded = transfers
+            .iter()
+            .filter(|(index, _)| self.attempts[index].is_recorded);
+        let in_flight =
+            (log.state_file.account).mark_in_flight(recorded.map(|(_, it)| it.to_ref()));
+        let mut receiver = self.start_submissions(transfers).await;
+        // Once the record is past the ids' range, it knows each result without a validator's word.
+        let get_end_ms = |index| match self.attempts[&index] {
+            Attempt {
+                needs_proof: true, ..
+            } => u64::MAX,
+            Attempt { id, .. } => self.get_expiry_ms(id),
+        };
+        let end_ms = self.list_open_indexes().into_iter().map(get_end_ms).max();
+        let is_past_end = |it: &Progress| it.head.map(|head| head.header.timestamp_ms) >= end_ms;
+        let (mut outcomes, mut progress) = (Outcomes::default(), log.watch_progress());
+        let receive_all = async {
+            while let Some((index, outcome)) = receiver.recv().await {
+                self.handle_outcome(index, outcome, &mut outcomes)?;
+            }
+            anyhow::Ok(())
+        };
+        let is_late = tokio::select! {
+            biased;
+            result = receive_all => result.map(|()| false)?,
+            is_late = async { log.run_with_timeout(started_at, async { drop(progress.wait_for(is_past_end).await) }).await.is_none() } => is_late,
+        };
+        for index in self.list_open_indexes().into_iter().filter(|_| is_late) {
+            self.report_unknown(index, UnknownCause::NoAnswer);
+        }
+        let stores_receipts = self.stores_receipts;
+        let commit = log.state_file.execute(move |tables: &mut Tables| {
+            let _in_flight = in_flight;
+            for receipt in &outcomes.receipts {
+                tables.settle_transfer(receipt, stores_receipts)?;
+            }
+            (outcomes.expired_ids.into_iter()).try_for_each(|id| tables.remove_attempt_by_id(id))
+        });
+        // A caller that gets the receipts needs no commit: after a crash the log supplies them.
+        if self.receipts.is_empty() {
+            commit.await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn sign_attempts(&self) -> Result<Vec<(usize, Transfer)>> {
+        let indexes = self.list_open_indexes().into_iter();
+        let attempts: Vec<_> = indexes
+            .map(|index| (index, self.attempts[&index]))
+            .collect();
+        let (orders, account) = (self.orders.clone(), self.log.state_file.account.clone());
+        let sign = move |(index, attempt): (usize, _)| {
+            Ok((index, account.sign_order(&orders[index], attempt)?))
+        };
+        let attempts = attempts
+            .into_par_iter()
+            .with_min_len(MIN_SIGNATURES_PER_THREAD);
+        tokio::task::spawn_blocking(move || attempts.map(sign).collect()).await?
+    }
+
+    async fn start_submissions(
+        &mut self,
+        transfers: Vec<(usize, Transfer)>,
+    ) -> mpsc::UnboundedReceiver<(usize, Outcome)> {
+        self.has_sent = true;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let needs_path = self.stores_receipts || !self.receipts.is_empty();
+        for (index, transfer) in transfers {
+            let (sender, signature) = (sender.clone(), transfer.to_ref().get_signature());
+            let send_outcome = move |outcome| {
+                let outcome = match outcome {
+                    // Another spelling, or an earlier release, may have sent the same contents.
+                    Outcome::Acknowledged(it)
+                        if it.transfer.to_ref().get_signature() != signature =>
+                    {
+                        Outcome::Conflict(it)
+                    }
+                    // A block's receipts arrive together, and their paths are most of their size.
+                    Outcome::Acknowledged(it) if !needs_path => Outcome::Acknowledged(Receipt {
+                        path: Vec::new(),
+                        ..it
+                    }),
+                    outcome => outcome,
+                };
+                // The call may have ended.
+                drop(sender.send((index, outcome)));
+            };
+            self.submissions
+                .start_or_join(&self.log.client, transfer, send_outcome)
+                .await;
+        }
+        receiver
+    }
+
+    fn handle_outcome(
+        &mut self,
+        index: usize,
+        outcome: Outcome,
+        outcomes: &mut Outcomes,
+    ) -> Result<()> {
+        let Attempt {
+            id, needs_proof, ..
+        } = self.attempts[&index];
+        match outcome {
+            Outcome::Acknowledged(receipt) => {
+                self.statuses[index] = Some(PaymentStatus::Paid {
+                    settlement: (&receipt).into(),
+                    is_recorded: false,
+                });
+                if let Some(returned) = self.receipts.get_mut(index) {
+                    *returned = Some(receipt.clone());
+                }
+                outcomes.receipts.push(receipt);
+            }
+            Outcome::Conflict(receipt) => outcomes.receipts.push(receipt),
+            Outcome::Expired => {
+                self.min_block_ms = self.min_block_ms.max(self.get_expiry_ms(id));
+                outcomes.expired_ids.push(id);
+            }
+            // Too few validators are listed to prove the expiry, but the log will.
+            Outcome::Unknown(UnknownCause::UnconfirmedExpiry) if !needs_proof => {
+                self.min_block_ms = self.min_block_ms.max(self.get_expiry_ms(id));
+            }
+            Outcome::Unknown(cause) => self.report_unknown(index, cause),
+            Outcome::Invalid => bail!("the signature of id {id} is invalid"),
+        }
+        Ok(())
+    }
+
+    fn report_unknown(&mut self, index: usize, cause: UnknownCause) {
+        let Attempt {
+            id, needs_proof, ..
+        } = self.attempts[&index];
+        let (network, head) = (
+            self.log.client.get_network(),
+            self.log.watch_progress().borrow().head,
+        );
+        let age =
+            head.map(|head| network.get_id_age(id.get_created_ms(), head.header.timestamp_ms));
+        let cause = match age {
+            Some(IdAge::Expired) if needs_proof => UnknownResult::SkippedAttempt { id, cause },
+            // Only a migrated id can be early, because others are made from block time.
+            Some(IdAge::TooEarly) => UnknownResult::EarlyId(id),
+            _ => UnknownResult::Submission(cause),
+        };
+        self.statuses[index] = Some(PaymentStatus::Unknown {
+            id: Some(id),
+            cause: cause.into(),
+        });
+    }
+
+    /// Returns the first block time that cannot order `id`.
+    fn get_expiry_ms(&self, id: TransferId) -> u64 {
+        self.log
+            .client
+            .get_network()
+            .get_id_range(id.get_created_ms())
+            .end()
+            + 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use morrow_client::{Client, ClientConfig};
+    use morrow_crypto::SigningKey;
+    use morrow_types::Genesis;
+    use serde_json::json;
+
+    use super::*;
+    use crate::run::Pass;
+    use crate::{Order, Origin, Payer, PayerConfig, Payment, StateFile};
+
+    #[tokio::test]
+    async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/tests/fixtures/version-4/genesis.json"
+        );
+        let (genesis, verifier) = Genesis::load(path.as_ref()).unwrap();
+        let (network, key) = (genesis.to_network(), SigningKey::from_seed([7; 32]));
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let nodes = json!({ "format_version": 1, "nodes": [{ "index": 0, "url": url }] });
+        let nodes = serde_json::from_value(nodes).unwrap();
+        let client = Client::new(network, Arc::new(verifier), &nodes, ClientConfig::default());
+        let directory = tempfile::tempdir().unwrap();
+        let state_file = StateFile::open(&directory.path().join("state"), &key, &network, true);
+        let payer = Payer::new(client.unwrap(), state_file.unwrap(), PayerConfig::default());
+        let order = Order {
+            reference: "a".parse().unwrap(),
+            payment: Payment {
+                receiver: key.public_key(),
+                amount: 1,
+                currency: "EUR".parse().unwrap(),
+                memo: Vec::new(),
+            },
+            origin: Origin::Program,
+            is_repeat_allowed: false,
+        };
+        let mut run = payer.create_run([order].into());
+        run.decide_orders(Pass::Send).await.unwrap();
+        let outcome = Outcome::Unknown(UnknownCause::UnconfirmedExpiry);
+        run.handle_outcome(0, outcome, &mut Outcomes::default())
+            .unwrap();
+        assert_eq!(run.statuses, [None]);
+        assert_eq!(run.min_block_ms, run.get_expiry_ms(run.attempts[&0].id));
+    }
+}

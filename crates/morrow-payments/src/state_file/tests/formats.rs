@@ -1,0 +1,71 @@
+//! The conversion of formats 4 and 5.
+
+use rusqlite::Connection;
+
+use super::*;
+
+#[test]
+fn formats_4_and_5_keep_their_payments_attempts_receipts_and_cursor() {
+    for (version, expected_receipts) in [(4, &[1][..]), (5, &[1, 2])] {
+        let fixture = Fixture::load(version);
+        let holder = fs::File::create(fixture.path.with_added_extension("lock")).unwrap();
+        holder.lock_shared().unwrap();
+        fixture.assert_refused("an older release");
+        drop(holder);
+        drop(StateFile::open(&fixture.path, &fixture.key, &fixture.network, false).unwrap());
+        let results = fs::read_to_string(fixture.directory.path().join("results.jsonl")).unwrap();
+        let verifier = Genesis::load(&fixture.directory.path().join("genesis.json"))
+            .unwrap()
+            .1;
+        fixture.run_transaction(|tables| {
+            assert_eq!(tables.get_paid_count().unwrap(), 5);
+            let mut receipts = Vec::new();
+            for (order, line) in fixture.read_orders().iter().zip(results.lines()) {
+                let (id, sequence) = match decision::decide_order(tables, order).unwrap() {
+                    Decision::Paid(paid) => {
+                        assert!(tables.get_cursor().next_height > paid.height);
+                        if let Some(stored) = tables.get_receipt(paid).unwrap() {
+                            stored.receipt.verify(&fixture.network, &verifier).unwrap();
+                            receipts.push(paid.sequence);
+                        }
+                        (paid.id, Some(paid.sequence))
+                    }
+                    Decision::Send(attempt) => (attempt.id, None),
+                    _ => panic!("reference {} was lost", order.reference),
+                };
+                let expected: Value = line.parse().unwrap();
+                assert_eq!(expected["id"], id.to_string());
+                assert_eq!(expected["sequence"].as_u64(), sequence);
+            }
+            assert_eq!(receipts, expected_receipts);
+        });
+    }
+}
+
+#[tokio::test]
+async fn unused_file_of_format_5_opens_without_its_marker() {
+    let fixture = Fixture::load(5);
+    let key = read_key(&fixture.directory.path().join("unused.key"));
+    let path = fixture.directory.path().join("unused.key.state");
+    let state_file = StateFile::open(&path, &key, &fixture.network, false).unwrap();
+    assert!(!state_file.has_network().await.unwrap());
+}
+
+#[test]
+fn damaged_format_5_is_refused_and_not_converted() {
+    for statement in [
+        "DELETE FROM payments WHERE sequence = 3",
+        "UPDATE payments SET reference = 'other' WHERE sequence = 3",
+        "DELETE FROM index_nodes",
+    ] {
+        let fixture = Fixture::load(5);
+        Connection::open(&fixture.path)
+            .unwrap()
+            .execute_batch(statement)
+            .unwrap();
+        fixture.assert_refused("it is damaged");
+        let connection = Connection::open(&fixture.path).unwrap();
+        let version = connection.pragma_query_value(None, "user_version", |row| row.get(0));
+        assert_eq!(version, Ok(5));
+    }
+}

@@ -1,0 +1,47 @@
+//! A conflict says whether the reference is paid.
+
+use super::*;
+use crate::client_support::parse_json_lines;
+use crate::support::assert_failure;
+
+#[test]
+fn conflict_with_a_payment_has_its_receipt_and_the_differing_fields() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let receipt = gateway.client.pay_until_acknowledged(1..=1).remove(0);
+    let (status, single) = gateway.client.pay_reference("r1", 2);
+    assert_eq!(status, 409);
+    let batch = format_batch([1]).replace("EUR", "USD").replace('é', "e");
+    let batch = gateway.client.request_json("POST /v1/batches", &batch).1;
+    let output = network.run_client(&(account.format_single("r1", 1) + " --json"));
+    assert_failure(&output, 1, "is already paid");
+    for (conflict, expected_fields) in [
+        (&single, json!(["amount"])),
+        (&batch["results"][0], json!(["currency", "memo"])),
+        (
+            &parse_json_lines(&output.stdout)[0],
+            json!(["receiver", "memo"]),
+        ),
+    ] {
+        assert_eq!(
+            [&conflict["cause"], &conflict["reference_status"]],
+            ["other_contents", "paid"]
+        );
+        assert_eq!(conflict["differing_fields"], expected_fields);
+        assert_eq!(conflict["original"]["receipt"], receipt);
+        assert!(conflict["receipt"].is_null() && conflict["sequence"].is_null());
+    }
+    account.assert_paid(&network, [1]);
+}
+
+/// Both payments are decided in one transaction, before the first is sent.
+#[test]
+fn conflict_with_an_attempt_is_pending() {
+    let network = TestNetwork::start(&[]);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    let batch = format_batch([1, 2]).replace("r2", "r1");
+    let conflict = &gateway.client.request_json("POST /v1/batches", &batch).1["results"][1];
+    assert_eq!(conflict["reference_status"], "pending");
+    assert_eq!(conflict["differing_fields"], json!(["amount"]));
+}

@@ -1,0 +1,213 @@
+//! Files that are cut, interrupted, rewritten or recurring.
+
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::{Account, CREATED, HEADER, set_created_to_now};
+use crate::client_support::parse_json_lines;
+use crate::support::{TestNetwork, assert_failure};
+
+impl Account {
+    /// Every row has the amount 1.
+    pub fn write_equal_rows(&self, network: &TestNetwork, references: &[&str]) -> String {
+        let rows = references.iter().map(|it| format!("{it},KEY,1,EUR,\n"));
+        self.write_csv(network, &(HEADER.to_owned() + &rows.collect::<String>()))
+    }
+}
+
+#[test]
+fn any_rewriting_is_refused_also_after_a_restore() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let backup = account.read_state();
+    let originals = ["1001", "2027-01-02", "Příliš žluťoučký kůň"];
+    network.run_json(&account.write_equal_rows(&network, &originals));
+    for is_restored in [false, true] {
+        for (index, rewritten) in ["INV-1001", "2027-02-01", "Prilis zlutoucky kun"]
+            .into_iter()
+            .enumerate()
+        {
+            if is_restored {
+                account.restore_state(&backup);
+            }
+            let mut rows = originals;
+            rows[index] = rewritten;
+            let output =
+                network.run_client(&(account.write_equal_rows(&network, &rows) + " --json"));
+            assert_failure(&output, 1, "may be the earlier payment");
+            let lines = parse_json_lines(&output.stdout);
+            assert!(
+                lines.len() == 1 && lines[0]["reference"] == rewritten,
+                "{lines:?}"
+            );
+        }
+    }
+    let command = account.write_equal_rows(&network, &["a", "b"]) + " --allow-repeat a";
+    assert_failure(
+        &network.run_client(&command),
+        1,
+        "\"b\" may be the earlier payment",
+    );
+    account.assert_paid(&network, [1; 3]);
+    network.run_json(&(command + " --allow-repeat b"));
+    account.assert_paid(&network, [1; 5]);
+}
+
+#[test]
+fn recurring_file_needs_no_override_and_cannot_reuse_a_reference() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let backup = account.read_state();
+    let write_file = |rows: &[&str]| set_created_to_now(&account.write_equal_rows(&network, rows));
+    network.run_json(&write_file(&["6.1", "03/04/2027", "INV-12"]));
+    network.run_json(&write_file(&["6.10", "04/03/2027", "INV-13"]));
+    account.restore_state(&backup);
+    let command = write_file(&["6.100", "05/03/2027", "INV-14"]);
+    for expected in [false, true] {
+        assert_eq!(network.run_json(&command)[0]["is_recorded"], expected);
+    }
+    let output = network.run_client(&write_file(&["INV-15", "6.1"]));
+    assert_failure(&output, 1, "before the file's creation time");
+    account.assert_paid(&network, [1; 9]);
+}
+
+#[test]
+fn later_creation_time_is_refused_until_the_earlier_file_is_finished_or_abandoned() {
+    let network = TestNetwork::start(&[]);
+    let accounts = ["finishing", "abandoning"].map(|name| Account::generate(&network, name));
+    let originals = ["01/02/2027", "02/01/2027"];
+    (2..4).for_each(|index| network.signal_validator(index, Signal::STOP));
+    for account in &accounts {
+        let flags = format!(
+            " --timeout 3 --json --node http://{}",
+            network.get_address(0, 1)
+        );
+        let output = network.run_client(&(account.write_equal_rows(&network, &originals) + &flags));
+        assert_failure(&output, 1, "is unknown");
+        assert!(parse_json_lines(&output.stdout)[0]["id"].is_string());
+    }
+    (2..4).for_each(|index| network.signal_validator(index, Signal::CONT));
+    let reruns = accounts.each_ref().map(|account| {
+        // The rows are paid, but no run of the file has learned that.
+        for reference in originals {
+            network.run_json(&account.format_single(reference, 1));
+        }
+        let rerun = set_created_to_now(&account.write_equal_rows(&network, &["a", "b"]));
+        assert_failure(&network.run_client(&rerun), 1, "of the unfinished file");
+        // Neither of these files has an equal row, and neither finishes the first one.
+        network.run_json(&account.write_rows(&network, [2]));
+        network.run_json(&set_created_to_now(&account.write_rows(&network, [3])));
+        let summary = network.run_json(&account.format_command("reconcile", ""));
+        assert_eq!(summary[0]["unfinished_files"], json!([CREATED]));
+        account.assert_paid(&network, [1, 1, 2, 3]);
+        rerun
+    });
+    network.run_json(&accounts[0].write_equal_rows(&network, &originals));
+    let abandonment = accounts[1].format_command("reconcile", &format!("--abandon-file {CREATED}"));
+    network.run_json(&abandonment);
+    assert_failure(&network.run_client(&abandonment), 1, "no unfinished file");
+    for rerun in reruns {
+        assert_eq!(network.run_json(&rerun)[0]["is_recorded"], false);
+    }
+}
+
+/// All commands pass their first check while they wait for block time to reach the creation time.
+#[test]
+fn concurrent_rewritings_on_one_state_file_pay_once() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let created = morrow_payments::Timestamp(morrow_client::get_unix_ms() + 2000).to_string();
+    let children = ["a", "b", "c", "d", "e", "f"].map(|reference| {
+        let line = account.write_equal_rows(&network, &[reference]);
+        let mut command = network.create_client_command(&line.replace(CREATED, &created));
+        command
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
+    });
+    let statuses = children.map(|mut child| child.wait().unwrap());
+    account.assert_paid(&network, [1]);
+    assert_eq!(statuses.iter().filter(|it| it.success()).count(), 1);
+}
+
+#[test]
+fn missing_or_future_creation_time_pays_nothing() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let command = account.write_rows(&network, [1]);
+    for (flag, exit_code, expected) in [
+        ("", 2, "--created"),
+        ("--created 2000-01-01T00:00:00", 2, "with its time zone"),
+        (
+            "--created 2999-01-01T00:00:00Z",
+            1,
+            "after the latest block's time",
+        ),
+    ] {
+        let line = command.replace(&format!("--created {CREATED}"), flag);
+        assert_failure(&network.run_client(&line), exit_code, expected);
+    }
+    let output = network.run_client(&(account.format_single("r1", 1) + " --dry-run"));
+    assert_failure(&output, 2, "--dry-run");
+    account.assert_paid(&network, []);
+}
+
+#[test]
+fn file_that_is_cut_at_any_byte_pays_nothing() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let files = [
+        "reference,receiver,currency,amount\na,KEY,EUR,1\nINV-22,KEY,EUR,200\n",
+        "receiver,amount,currency,reference\nKEY,1,EUR,a\nKEY,200,EUR,INV-22\n",
+        "reference,receiver,amount,currency,memo\na,KEY,1,EUR,\nINV-22,KEY,200,EUR,\"rent\"\n",
+    ];
+    for text in files {
+        for cut in (text.find('\n').unwrap()..text.len() - 1).map(|length| &text[..length]) {
+            let command = account.write_csv(&network, cut);
+            // Only control totals can expose a cut between two rows.
+            let flags = ["--expected-count 2", "--expected-total EUR=2.01", ""];
+            for flag in &flags[..3 - usize::from(cut.ends_with('\n'))] {
+                assert_failure(
+                    &network.run_client(&format!("{command} {flag}")),
+                    1,
+                    "nothing was submitted",
+                );
+            }
+        }
+    }
+    account.assert_paid(&network, []);
+    network.run_json(
+        &(account.write_csv(&network, files[0].trim_end()) + " --expected-total EUR=201"),
+    );
+    account.assert_paid(&network, [1, 200]);
+}
+
+#[test]
+fn dry_run_prints_totals_that_must_cover_each_currency() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.format_single("a", 1));
+    let rows = format!(
+        "{HEADER}a,KEY,1,EUR,\nb,KEY,2,EUR,\nc,KEY,{0},JPY,\nd,KEY,{0},JPY,\n",
+        u64::MAX
+    );
+    let command = account.write_csv(&network, &rows);
+    let expected = json!({
+        "row_count": 4,
+        "totals": { "EUR": 3, "JPY": "36893488147419103230" },
+        "paid_count": 1,
+        "is_payable": true,
+    });
+    assert_eq!(
+        network.run_json(&format!("{command} --dry-run")),
+        [expected]
+    );
+    let output = network.run_client(&format!("{command} --expected-total EUR=3"));
+    assert_failure(&output, 1, "which no --expected-total names");
+    let output = network.run_client(&(account.write_equal_rows(&network, &["e"]) + " --dry-run"));
+    assert_failure(&output, 1, "may be the earlier payment");
+    account.assert_paid(&network, [1]);
+}
