@@ -94,6 +94,7 @@ impl RecoveringMember {
 
     fn open_validator(&self) -> Result<StoppedValidator<'_>> {
         let (store, disk) = (&self.store, Arc::clone(&self.disk));
+        morrow_node::record_protocol_version(&store.config, morrow_types::WIRE_FORMAT_VERSION);
         Ok(StoppedValidator::open(
             disk,
             &store.genesis,

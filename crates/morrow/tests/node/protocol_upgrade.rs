@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::support::{TestNetwork, assert_failure, create_command, wait_until};
+use crate::upgrade::extract_fixture;
 
 const CURRENT: u32 = WIRE_FORMAT_VERSION;
 const NEXT: u32 = CURRENT + 1;
@@ -350,4 +351,27 @@ fn certificate_that_a_hostile_member_gives_to_one_peer_reaches_the_others() {
     network.start_validators(3..4);
     network.wait_until_voting_under(NEXT, 1..4);
     network.pay_transfers();
+}
+
+#[test]
+fn check_judges_the_files_of_earlier_releases_and_changes_none() {
+    for (fixture, refusal) in [
+        ("network-v1", None),
+        ("resharings-v4", Some("a resharing for epoch 4 is pending")),
+        ("recoveries-v4", Some("needs a generation")),
+    ] {
+        let network = extract_fixture(fixture);
+        let hash_files = || network.run_script("find validator-1 -type f -exec cksum {} + | sort");
+        let expected_hashes = hash_files();
+        let line = format!("validator --config validator-1/config.toml --check-protocol {CURRENT}");
+        match refusal {
+            Some(cause) => assert_failure(&network.run_client(&line), 1, cause),
+            // Release 0.4.1 expects exactly this text.
+            None => assert_eq!(
+                network.read_output(&line),
+                format!("prepared for protocol {CURRENT}\n")
+            ),
+        }
+        assert_eq!(hash_files(), expected_hashes);
+    }
 }
