@@ -361,6 +361,8 @@ fn check_judges_the_files_of_earlier_releases_and_changes_none() {
         ("recoveries-v4", Some("needs a generation")),
     ] {
         let network = extract_fixture(fixture);
+        // A member that has erased its first key file keeps the unrelated one that `init` wrote.
+        network.run_script("[ ! -d validator-1/epochs ] || rm -f validator-1/validator.key");
         let hash_files = || network.run_script("find validator-1 -type f -exec cksum {} + | sort");
         let expected_hashes = hash_files();
         let line = format!("validator --config validator-1/config.toml --check-protocol {CURRENT}");
