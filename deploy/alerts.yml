@@ -147,7 +147,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: A quorum's clocks stepped ahead of block time. If they are wrong, correct them within a day, before any restart.
+          summary: A quorum's clocks stepped ahead of block time. If they are wrong, correct them before any restart. If they are right, run morrow confirm-time.
       - alert: MorrowBlockTimeAhead
         expr: morrow_block_time_lag_seconds < 0
         for: 1m

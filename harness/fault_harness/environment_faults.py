@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from .processes import Processes
 from .proxy import Proxy, Route
 from .records import HarnessError
-from .shims import get_sync_trigger, set_clock_offset
+from .shims import confirm_time, get_sync_trigger, set_clock_offset
 
 
 @contextmanager
@@ -22,6 +22,7 @@ def step_clocks(
         restarted = victims if has_restart else []
         processes.kill_validators(restarted)
         set_clock_offset(processes, victims, seconds)
+        confirm_time(processes, restarted, seconds)
         processes.start_validators(restarted)
 
     apply_offset(offset_seconds)

@@ -1,6 +1,7 @@
 """Steps a validator's wall clock and blocks its syncs, through preloaded libraries."""
 
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -34,6 +35,15 @@ def set_clock_offset(processes: Processes, validators: list[int], offset_seconds
         link = Path(processes.environments[index]["CLOCK_LINK"])
         link.with_suffix(".new").symlink_to(str(offset_seconds))
         link.with_suffix(".new").rename(link)
+
+
+def confirm_time(processes: Processes, validators: list[int], offset_seconds: int) -> None:
+    """Acts as operators who believe clocks that are wrong by `offset_seconds`."""
+    for index in validators:
+        text = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + offset_seconds))
+        config = processes.network.get_validator_directory(index) / "config.toml"
+        command = [processes.network.binary, "confirm-time", "--config", config, text]
+        subprocess.run(command, env=processes.environments[index], check=True, capture_output=True)
 
 
 @contextmanager

@@ -1,7 +1,7 @@
 # A start under clocks that are ahead expires ids of the true time
 
 Found by a model that tested recorded histories against the promises, on 0.3.0.
-All validators restarted with clocks an hour ahead. 65 s after the correction, each new id of the true time was still `expired`. **This bug is open.**
+All validators restarted with clocks an hour ahead. 65 s after the correction, each new id of the true time was still `expired`. A lead of over a day now needs a [confirmation](../time-confirmation.md), and a smaller one is a stated assumption.
 
 ## Cause
 
@@ -25,4 +25,4 @@ It now takes more than f validators that are hostile or have started under such 
 
 ## Tests
 
-`restart_of_less_than_a_quorum_does_not_confirm_a_wrong_step` in `morrow-core`. `known_issue_start_of_a_quorum_under_clocks_ahead_expires_ids_of_the_true_time` is expected to fail.
+`restart_of_less_than_a_quorum_does_not_confirm_a_wrong_step` in `morrow-core`.

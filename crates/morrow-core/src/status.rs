@@ -197,6 +197,9 @@ pub struct Status {
     /// available. That takes more than f full or inactive peers.
     #[serde(skip)]
     pub lacks_batch_storage: bool,
+    /// The disagreement between the clocks and block time that needs the operator's confirmation.
+    #[serde(skip)]
+    pub unconfirmed_time: Option<morrow_types::UnconfirmedTime>,
     /// Time since the latest query that a quorum has answered in this epoch, with heights that are
     /// synced here. No wall clock affects it.
     pub confirmation_age_ms: Option<u64>,

@@ -50,9 +50,7 @@ impl ClockMonitor {
     /// `block` must be at the end of the log: an older one says nothing about the present.
     pub fn observe_block(&mut self, metrics: &Metrics, now: Now, block: &DurableBlock) {
         let clock = ClockState::decode(&self.network, &block.lane_indexes);
-        // A hostile leader can cause this much lag under correct clocks.
-        let max_lag_ms =
-            self.network.get_clock_tolerance_ms() + self.network.parameters.clock_skew_ms;
+        let max_lag_ms = self.network.get_max_ordinary_lag_ms();
         let is_tolerated = (0..=max_lag_ms.cast_signed()).contains(&clock.lag_ms);
         report_lag(metrics, if is_tolerated { 0 } else { clock.lag_ms / 1000 });
         let header = &block.certified.header;
@@ -100,8 +98,8 @@ fn report_lag(metrics: &Metrics, lag_seconds: i64) {
         sign if sign == metrics.block_time_lag_seconds.get().signum() => {}
         1 => tracing::warn!(
             lag_seconds,
-            "the network clock stepped forward, and block time follows only once the step is \
-             confirmed; if the new time is wrong, correct the clocks before any validator restarts"
+            "the network clock stepped forward, and block time follows only after \
+             `morrow confirm-time`; if the new time is wrong, correct the clocks before any restart"
         ),
         -1 => tracing::warn!(
             lead_seconds = -lag_seconds,

@@ -38,6 +38,7 @@ use crate::storage::{
     spawn_evidence_replicator, spawn_vote_log,
 };
 use crate::threads::{Supervisor, ThreadClass};
+use crate::time_confirmation::poll_confirmations;
 use crate::timeline::Recorder;
 use crate::upgrade::{Release, ReleaseMonitor, get_protocol_version, record_protocol_version};
 use crate::workers::Workers;
@@ -332,6 +333,13 @@ impl Starter<'_> {
         let keyring = self.setup.keyring.clone();
         (self.supervisor).spawn("key-files", ThreadClass::Background, move || {
             keyring.poll_files_while_isolated()
+        })?;
+        let (inputs, directory) = (
+            reader.inputs.clone(),
+            self.setup.config.data_directory.clone(),
+        );
+        (self.supervisor).spawn("confirmed-time", ThreadClass::Data, move || {
+            poll_confirmations(&directory, &inputs)
         })?;
         let indexer = reader.clone();
         (self.supervisor).spawn("sender-index", ThreadClass::Background, move || {

@@ -13,7 +13,7 @@ use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
 use crate::{Disk, DiskFile, DiskSpace, StorageError};
 
 /// The version of the files that this build writes in a data directory. It reads all earlier ones.
-pub const STORAGE_FORMAT_VERSION: u32 = 4;
+pub const STORAGE_FORMAT_VERSION: u32 = 5;
 
 const MAGIC: [u8; 8] = *b"MORROWDB";
 pub(crate) const FILE_HEADER_BYTES: usize = 46 + CHECKSUM_BYTES;

@@ -11,11 +11,12 @@ use crate::{BatchId, Network, ValidatorIndex, View, hash_value};
 const VERSION_2_TAG: u64 = u64::MAX;
 const VERSION_3_TAG: u64 = u64::MAX - 1;
 const VERSION_4_TAG: u64 = u64::MAX - 2;
+const VERSION_5_TAG: u64 = u64::MAX - 3;
 /// The lane of the only tip in a handover's cut, whose digest is the next configuration's.
 const HANDOVER_LANE: ValidatorIndex = ValidatorIndex(u16::MAX);
 
 /// The rules by which a proposal is sequenced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProposalVersion {
     /// From a data directory of format version 1. It gets no new vote, but if it is finalized it
     /// must yield the header that some validators may already have signed: no batch expires, and
@@ -26,8 +27,16 @@ pub enum ProposalVersion {
     V2,
     /// From a data directory of format version 3, and it gets no new vote either. Adds `witnessed_ms`.
     V3,
-    /// Block time follows `witnessed_ms` alone, which includes the steps that fit the step budget.
+    /// From a data directory of format version 4, and it gets no new vote either. Block time follows
+    /// `witnessed_ms`, and any step of `timestamp_ms` that has lasted a day.
     V4,
+    /// Block time follows `witnessed_ms` alone.
+    V5,
+}
+
+impl ProposalVersion {
+    /// The only version that is proposed and gets votes.
+    pub const CURRENT: Self = Self::V5;
 }
 
 /// A leader's block: a cut through the lanes. It carries no transfer.
@@ -85,9 +94,10 @@ impl Proposal {
     pub fn get_expired_index(&self, network: &Network) -> u64 {
         match self.version {
             ProposalVersion::V1 => 0,
-            ProposalVersion::V2 | ProposalVersion::V3 | ProposalVersion::V4 => {
-                network.get_expired_index(self.view)
-            }
+            ProposalVersion::V2
+            | ProposalVersion::V3
+            | ProposalVersion::V4
+            | ProposalVersion::V5 => network.get_expired_index(self.view),
         }
     }
 }
@@ -99,6 +109,7 @@ impl BorshSerialize for Proposal {
             ProposalVersion::V2 => VERSION_2_TAG.serialize(writer)?,
             ProposalVersion::V3 => (VERSION_3_TAG, self.witnessed_ms).serialize(writer)?,
             ProposalVersion::V4 => (VERSION_4_TAG, self.witnessed_ms).serialize(writer)?,
+            ProposalVersion::V5 => (VERSION_5_TAG, self.witnessed_ms).serialize(writer)?,
         }
         (
             self.view,
@@ -115,6 +126,10 @@ impl BorshSerialize for Proposal {
 impl BorshDeserialize for Proposal {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, (witnessed_ms, view)) = match u64::deserialize_reader(reader)? {
+            VERSION_5_TAG => (
+                ProposalVersion::V5,
+                BorshDeserialize::deserialize_reader(reader)?,
+            ),
             VERSION_4_TAG => (
                 ProposalVersion::V4,
                 BorshDeserialize::deserialize_reader(reader)?,

@@ -41,6 +41,7 @@ define_commands! {
     Demo => demo,
     Init => init,
     Validator => validator,
+    ConfirmTime => confirm_time,
     Devnet => devnet,
     #[cfg(feature = "simulation")]
     Attack => attack,

@@ -86,7 +86,7 @@ impl Flood {
             16 => Message::ProbeAcknowledgement(view.0),
             _ => {
                 let proposal = Arc::new(Proposal {
-                    version: ProposalVersion::V4,
+                    version: ProposalVersion::CURRENT,
                     view: view.plus(1),
                     parent_view: View(0),
                     parent: digest,

@@ -80,7 +80,7 @@ impl BodyInput {
     /// Orders the transfers that are within their lifetime and not in the window.
     pub fn build_body(mut self, network: &Network) -> BodyOutput {
         let (timestamp_ms, mut clock) = (self.timestamp_ms, std::mem::take(&mut self.clock));
-        if self.version == ProposalVersion::V4
+        if self.version >= ProposalVersion::V4
             && !ClockState::has_early_capacity(timestamp_ms, |range| self.window.count_keys(range))
         {
             clock.lag_ms = 0;

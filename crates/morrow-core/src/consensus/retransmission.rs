@@ -206,7 +206,7 @@ impl Consensus {
                 self.ancestor_fetcher.cancel_request();
                 let lane_seed = match proposal.version {
                     ProposalVersion::V1 => proposal.seed,
-                    ProposalVersion::V2 | ProposalVersion::V3 | ProposalVersion::V4 => seed,
+                    _ => seed,
                 };
                 let finality = Finality {
                     proposal,

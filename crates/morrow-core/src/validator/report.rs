@@ -107,6 +107,10 @@ impl Validator {
             network_height: self.log.sync.network_height,
             is_network_height_known,
             lacks_batch_storage: self.lacks_batch_storage(),
+            // The last block of a validator that is behind says nothing about a jump.
+            unconfirmed_time: (io.clock)
+                .find_unconfirmed_time(&io.network, self.log.get_network_clock_ms())
+                .filter(|_| self.is_caught_up(clocks)),
             confirmation_age_ms: (self.health.get_confirmation_age(clocks))
                 .map(|age| age.as_millis() as u64),
             is_caught_up: self.is_caught_up(clocks),

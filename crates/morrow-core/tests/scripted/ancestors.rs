@@ -46,7 +46,7 @@ fn start_with_finalization(length: u64, tip_count: usize) -> (Cluster, Vec<Arc<P
     for view in (1..=length).map(View) {
         let proposal = Proposal {
             cut: vec![BatchId::create_root(to_index(1)); tip_count],
-            version: ProposalVersion::V4,
+            version: ProposalVersion::CURRENT,
             view,
             parent_view: view.minus(1),
             parent,

@@ -39,6 +39,15 @@ fn restart_all(cluster: &mut Cluster, error_ms: i64) {
     cluster.run_for(3000);
 }
 
+fn confirm_time(cluster: &mut Cluster, indexes: std::ops::Range<usize>) {
+    for index in indexes {
+        let error_ms = cluster.nodes[index].clock_error_ms;
+        let unix_ms = cluster.get_now().unix_ms.strict_add_signed(error_ms);
+        cluster.handle(index, morrow_core::Input::ConfirmTime { unix_ms });
+    }
+    cluster.run_for(30_000);
+}
+
 fn create_transfer(cluster: &mut Cluster, client_error_ms: i64) -> Transfer {
     let mut fields = cluster.create_fields();
     let created_ms = fields
@@ -167,21 +176,50 @@ fn blocks_continue_while_clocks_are_behind_by_different_times() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_start_of_a_quorum_under_clocks_ahead_expires_ids_of_the_true_time() {
-    let mut cluster = start_cluster(None);
-    restart_all(&mut cluster, HOUR_MS);
-    set_clock_errors(&mut cluster, [0; 4]);
-    cluster.run_for(60_000);
-    let transfer = create_transfer(&mut cluster, 0);
-    let answer = get_answer(&mut cluster, 0, &transfer);
-    assert_ne!(answer, Answer::Expired, "known issue");
+fn outage_of_over_a_day_ends_once_a_quorum_confirms_the_time() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    restart_all(&mut cluster, -25 * HOUR_MS);
+    restart_all(&mut cluster, 0);
+    let height = cluster.get_status(3).finalized_height;
+    confirm_time(&mut cluster, 0..2);
+    cluster.run_for(90_000);
+    let status = cluster.get_status(3);
+    assert_eq!(status.finalized_height, height);
+    assert!(matches!(
+        status.unconfirmed_time,
+        Some(UnconfirmedTime::Jump { .. })
+    ));
+    confirm_time(&mut cluster, 2..3);
+    assert_true_block_time(&mut cluster);
+    // The last validator follows block time, and needs no confirmation of its own.
+    cluster.cut_power(1);
+    order_transfer(&mut cluster, 0);
 }
 
 #[test]
-fn restart_of_a_quorum_confirms_a_correct_step() {
+fn quorum_of_operators_confirms_a_correct_step_without_a_restart() {
+    for step_ms in [600_000, YEAR_MS] {
+        let mut cluster = Cluster::new(4, Parameters::default());
+        restart_all(&mut cluster, -step_ms);
+        set_clock_errors(&mut cluster, [0; 4]);
+        let early_receipt = order_transfer(&mut cluster, 0);
+        confirm_time(&mut cluster, 0..2);
+        let status = cluster.get_status(3);
+        assert!(matches!(
+            status.unconfirmed_time,
+            Some(UnconfirmedTime::Step { .. })
+        ));
+        confirm_time(&mut cluster, 2..3);
+        assert_true_block_time(&mut cluster);
+        assert_eq!(cluster.get_status(3).unconfirmed_time, None);
+        assert_same_receipt(&mut cluster, 1, &early_receipt);
+    }
+}
+
+#[test]
+fn restart_of_a_quorum_confirms_a_correct_step_of_under_a_day() {
     let mut cluster = Cluster::new(4, Parameters::default());
-    restart_all(&mut cluster, -YEAR_MS);
+    restart_all(&mut cluster, -23 * HOUR_MS);
     set_clock_errors(&mut cluster, [0; 4]);
     let early_receipt = order_transfer(&mut cluster, 0);
     for index in 1..4 {
@@ -201,6 +239,7 @@ fn restart_with_clocks_ahead_keeps_every_answer_true() {
         create_transfer(&mut cluster, 0),
     );
     restart_all(&mut cluster, 72 * HOUR_MS);
+    confirm_time(&mut cluster, 0..4);
     let later = order_transfer(&mut cluster, 72 * HOUR_MS);
     for _ in 0..2 {
         assert_same_receipt(&mut cluster, 1, &earlier);
@@ -258,6 +297,8 @@ fn early_id_is_found_after_its_lifetime() {
 fn forward_step_prunes_nothing() {
     let mut cluster = start_cluster(Some(HOUR_MS as u64));
     restart_all(&mut cluster, YEAR_MS);
+    confirm_time(&mut cluster, 0..4);
+    order_transfer(&mut cluster, YEAR_MS);
     cluster.run_for(20_000);
     let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
     assert_eq!(reader.get_first_height(), Height(1));

@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, to_index, to_member};
 fn create_first_proposal(cluster: &Cluster, offset_ms: u64) -> Proposal {
     let (timestamp_ms, network) = (cluster.get_now().unix_ms + offset_ms, cluster.network);
     Proposal {
-        version: ProposalVersion::V4,
+        version: ProposalVersion::CURRENT,
         view: View(1),
         parent_view: View(0),
         parent: network.id,

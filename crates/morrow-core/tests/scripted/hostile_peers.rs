@@ -106,7 +106,7 @@ fn million_early_messages_from_49_peers_are_capped_and_honest_early_votes_count(
                 };
                 let certificate = Arc::new(Certificate { subject, signature });
                 let proposal = Arc::new(Proposal {
-                    version: ProposalVersion::V4,
+                    version: ProposalVersion::CURRENT,
                     view,
                     parent_view: View(1),
                     parent: digest,

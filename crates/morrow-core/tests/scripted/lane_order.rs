@@ -20,7 +20,7 @@ fn sequence_cut(view: View, is_finalized_by_child: bool) -> Digest {
     };
     let proposal = Proposal {
         cut: (1..13).map(send_batch).collect(),
-        version: ProposalVersion::V4,
+        version: ProposalVersion::CURRENT,
         view,
         parent_view: View(0),
         parent: cluster.network.id,

@@ -86,7 +86,11 @@ async fn get_health(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse 
 async fn get_readiness(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
     create_probe_response(
         "ready",
-        reporter.snapshot.get().describe_unready_reason().as_deref(),
+        reporter
+            .snapshot
+            .get()
+            .describe_readiness_failure()
+            .as_deref(),
     )
 }
 

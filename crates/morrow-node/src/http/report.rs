@@ -31,7 +31,7 @@ pub struct Reporter {
 impl Reporter {
     /// Adds to the reason for not being ready how far behind the validator is, or which votes it lacks.
     pub fn describe_unreadiness(&self, snapshot: &Snapshot) -> Option<String> {
-        let (reason, status) = (snapshot.describe_unready_reason()?, &snapshot.status);
+        let (reason, status) = (snapshot.describe_readiness_failure()?, &snapshot.status);
         let network_height = if status.is_network_height_known {
             status.network_height.to_string()
         } else {
@@ -81,6 +81,7 @@ impl Reporter {
             "epoch": snapshot.status.epoch,
             "view_in_epoch": snapshot.status.view.get_offset(),
             "quorum": snapshot.quorum,
+            "time_problem": snapshot.describe_unconfirmed_time(),
             "unready_reason": snapshot.get_unready_reason(),
             "stall": self.describe_stall(&snapshot),
             "abstention": snapshot.get_abstention_reason(),
@@ -147,7 +148,7 @@ impl Reporter {
         let lane_bytes: usize = status.peers.iter().map(|peer| peer.lane_pending_bytes).sum();
         let block_age = snapshot.get_block_age().map_or(f64::INFINITY, |age| age.as_secs_f64());
         vec![
-            ("ready", "1 if /readyz succeeds.", snapshot.is_ready().into()),
+            ("ready", "1 if /readyz succeeds.", snapshot.describe_readiness_failure().is_none().into()),
             ("healthy", "1 if /healthz succeeds.", snapshot.get_unhealthy_reason().is_none().into()),
             ("voting", "1 if consensus votes have recently left for a quorum.", snapshot.get_abstention_reason().is_none().into()),
             ("whole", "1 if the validator is caught up and no block is missing.", snapshot.get_incomplete_reason().is_none().into()),

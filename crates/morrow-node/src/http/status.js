@@ -124,6 +124,7 @@ function renderDiagnosis(report, diagnosis) {
     createElement("li", [...group.map(({ name }) => createElement("bdi", name)), createElement("span", reason)])));
   const notices = [
     report.status.has_twin && "Another process votes with this validator's key. Stop one of them.",
+    report.time_problem && `The time is unconfirmed: ${report.time_problem}.`,
     report.unready_reason && `This validator is not ready: ${report.unready_reason}.`,
     report.status.is_too_slow && "Final blocks are slow to become durable. Check the CPU, the disk and the link.",
     report.abstention && `This validator is not voting: ${report.abstention}.`,

@@ -24,8 +24,8 @@ const STORAGE_NAMES: [&str; 16] = [
     "timestamps.bin",
     "votes.log",
 ];
-/// The root directory of an ext4 volume has this entry, whatever its purpose.
-const LOST_AND_FOUND_NAME: &str = "lost+found";
+/// Entries that show no other purpose of the directory, and that root may own.
+const NEUTRAL_NAMES: [&str; 2] = ["confirmed-time", "lost+found"];
 /// Marks a directory that users share, such as `/tmp`.
 const STICKY_BIT: u32 = 0o1000;
 
@@ -38,7 +38,7 @@ pub fn restrict_directory(path: &Path) -> io::Result<()> {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
         if !is_storage_name(&name) || !entry.file_type()?.is_file() {
-            is_shared |= name != LOST_AND_FOUND_NAME;
+            is_shared |= !NEUTRAL_NAMES.contains(&name.as_str());
         } else if !restrict_to_owner(&entry.path(), &entry.metadata()?)? {
             exposed_name = Some(name);
         }

@@ -88,7 +88,7 @@ pub fn create_finality(version: ProposalVersion, view: u64) -> Finality {
         parent_view: View(view).minus(1),
         parent: Digest([4; 32]),
         timestamp_ms: START_MS + view,
-        witnessed_ms: if matches!(version, ProposalVersion::V3 | ProposalVersion::V4) {
+        witnessed_ms: if version >= ProposalVersion::V3 {
             START_MS
         } else {
             0
@@ -155,7 +155,7 @@ impl Chain {
             clock: ClockState::default(),
             serial: 0,
             dealing: None,
-            proposal_version: ProposalVersion::V4,
+            proposal_version: ProposalVersion::CURRENT,
         }
     }
 
@@ -196,7 +196,7 @@ impl Chain {
         let proposal = Proposal {
             timestamp_ms: self.now_ms,
             witnessed_ms: self.now_ms,
-            ..Proposal::clone(&create_finality(ProposalVersion::V4, 1).proposal)
+            ..Proposal::clone(&create_finality(ProposalVersion::CURRENT, 1).proposal)
         };
         (self.clock).advance(&self.network, self.now_ms - elapsed_ms, &proposal, |_| 0);
     }

@@ -88,6 +88,11 @@ fn version_4_files_are_read() {
     check_fixtures(4, ProposalVersion::V4);
 }
 
+#[test]
+fn version_5_files_are_read() {
+    check_fixtures(5, ProposalVersion::V5);
+}
+
 /// A build that reads only version 1 checks this file first, before it writes anything.
 #[test]
 fn opening_version_1_files_raises_the_version_of_the_vote_log() {
@@ -110,6 +115,7 @@ fn earlier_proposals_keep_their_bytes() {
         (1, ProposalVersion::V1),
         (2, ProposalVersion::V2),
         (3, ProposalVersion::V3),
+        (4, ProposalVersion::V4),
     ] {
         let bytes = morrow_types::encode(&create_finality(version, 5).proposal);
         let file = read_file(&load_fixtures(format_version), "votes.log");
@@ -146,7 +152,7 @@ fn check_fixtures(format_version: u32, version: ProposalVersion) {
 #[test]
 fn the_current_version_is_written_byte_for_byte() {
     let (actual, expected) = (
-        create_files(ProposalVersion::V4).0,
+        create_files(ProposalVersion::CURRENT).0,
         load_fixtures(STORAGE_FORMAT_VERSION),
     );
     assert_eq!(actual.list_files().unwrap(), expected.list_files().unwrap());
@@ -162,7 +168,7 @@ fn the_current_version_is_written_byte_for_byte() {
 #[ignore = "writes into the source tree"]
 fn write_fixtures() {
     let (disk, directory) = (
-        create_files(ProposalVersion::V4).0,
+        create_files(ProposalVersion::CURRENT).0,
         get_directory(STORAGE_FORMAT_VERSION),
     );
     fs::create_dir(&directory).expect("the fixtures of a version never change");

@@ -13,7 +13,7 @@ const WATERMARK: std::ops::Range<usize> = 50..58;
 const INITIAL_FLOOR: LogRecord = LogRecord::VoteFloor(Some(View(0)));
 
 pub fn create_view_records(view: u64) -> [LogRecord; 3] {
-    create_versioned_records(ProposalVersion::V4, view)
+    create_versioned_records(ProposalVersion::CURRENT, view)
 }
 
 pub fn create_versioned_records(version: ProposalVersion, view: u64) -> [LogRecord; 3] {

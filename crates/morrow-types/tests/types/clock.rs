@@ -243,7 +243,11 @@ fn first_block_follows_only_the_clock_that_its_leader_has_witnessed() {
         (ahead_ms, ahead_ms),
         (0, ahead_ms),
     ] {
-        for version in [ProposalVersion::V3, ProposalVersion::V4] {
+        for version in [
+            ProposalVersion::V3,
+            ProposalVersion::V4,
+            ProposalVersion::V5,
+        ] {
             let proposal = create_proposal(&network, version, ahead_ms, witnessed_ms);
             let actual = ClockState::default().advance(&network, 0, &proposal, |_| 0);
             assert_eq!(actual, expected, "witnessed_ms={witnessed_ms}");

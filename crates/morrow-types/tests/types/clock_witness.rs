@@ -19,6 +19,7 @@ struct Log {
     network: Network,
     witness: ClockWitness,
     clock: ClockState,
+    version: ProposalVersion,
     now_ms: u64,
     block_ms: u64,
 }
@@ -30,9 +31,23 @@ impl Log {
             network: Fixture::new().network,
             witness: ClockWitness::new(Duration::ZERO, unix_ms, CREATED_MS),
             clock: ClockState::default(),
+            version: ProposalVersion::CURRENT,
             now_ms: CREATED_MS,
             block_ms: CREATED_MS,
         }
+    }
+
+    fn confirm_time(&mut self, error_ms: i64, operator_ms: u64) {
+        let monotonic = Duration::from_millis(self.now_ms - CREATED_MS);
+        let unix_ms = self.now_ms.strict_add_signed(error_ms);
+        (self.witness).confirm_time(&self.network, monotonic, unix_ms, operator_ms);
+    }
+
+    /// Returns whether a voter whose clock is wrong by `error_ms` accepts a proposal of that time.
+    fn accepts_own_time(&mut self, error_ms: i64) -> bool {
+        let time_ms = self.now_ms.strict_add_signed(error_ms);
+        let proposal = create_proposal(&self.network, self.version, time_ms, time_ms);
+        (self.read_clocks(error_ms)).accepts_proposal(&self.network, &proposal, None)
     }
 
     fn read_clocks(&mut self, error_ms: i64) -> ClockReading {
@@ -49,7 +64,7 @@ impl Log {
             let reading = self.read_clocks(error_ms);
             let proposal = create_proposal(
                 &self.network,
-                ProposalVersion::V4,
+                self.version,
                 reading.timestamp_ms,
                 reading.witnessed_ms,
             );
@@ -90,6 +105,9 @@ fn repeated_large_step_is_ignored_each_time() {
 fn corrected_step_adds_nothing_to_the_budget() {
     for (block_count, error_ms) in [(5, 25_000), (5, 142_000), (86_500, HOUR_MS)] {
         let mut log = Log::start(0);
+        if error_ms > BUDGET_MS {
+            log.confirm_time(error_ms, CREATED_MS.strict_add_signed(error_ms));
+        }
         assert_eq!(log.add_blocks(block_count, error_ms), error_ms);
         log.add_blocks(error_ms as usize / 400, 0);
         assert_eq!(log.add_blocks(50, BUDGET_MS + 1), 0, "error_ms={error_ms}");
@@ -111,8 +129,57 @@ fn small_steps_and_fast_clocks_share_one_budget() {
 }
 
 #[test]
-fn only_a_day_confirms_a_step_and_the_jump_ages_no_block() {
+fn only_the_operator_confirms_a_step_and_only_once() {
     let mut log = Log::start(0);
+    assert_eq!(log.add_blocks(3 * 86_400, HOUR_MS), 0);
+    log.confirm_time(HOUR_MS, log.now_ms);
+    assert_eq!(log.add_blocks(1, HOUR_MS), 0, "another time was confirmed");
+    let operator_ms = log.now_ms.strict_add_signed(HOUR_MS);
+    log.confirm_time(HOUR_MS, operator_ms);
+    assert_eq!(log.add_blocks(1, HOUR_MS), HOUR_MS);
+    assert!(log.clock.get_retention_time_ms(log.block_ms) <= log.now_ms);
+    log.confirm_time(HOUR_MS + 20_000, operator_ms);
+    assert_eq!(log.add_blocks(1, HOUR_MS + BUDGET_MS + 1), HOUR_MS);
+}
+
+#[test]
+fn jump_of_over_a_day_needs_a_confirmation_of_the_preceding_day() {
+    assert!(Log::start(DAY_MS).accepts_own_time(DAY_MS));
+    assert!(!Log::start(DAY_MS + 1).accepts_own_time(DAY_MS + 1));
+    let jump_ms = 9 * DAY_MS;
+    for (age_ms, expected) in [
+        (-HOUR_MS, false),
+        (0, true),
+        (DAY_MS, true),
+        (DAY_MS + 1, false),
+    ] {
+        let mut log = Log::start(jump_ms);
+        log.confirm_time(jump_ms, CREATED_MS.strict_add_signed(jump_ms - age_ms));
+        assert_eq!(log.accepts_own_time(jump_ms), expected, "age_ms={age_ms}");
+    }
+}
+
+#[test]
+fn hostile_leader_cannot_approach_an_unconfirmed_start_time_by_smaller_jumps() {
+    let mut log = Log::start(9 * DAY_MS);
+    let reading = log.read_clocks(9 * DAY_MS);
+    let peer_times = Some(PeerTimes {
+        low_ms: CREATED_MS,
+        high_ms: reading.witnessed_ms,
+    });
+    for (time_ms, expected) in [(CREATED_MS, true), (CREATED_MS + 30_001, false)] {
+        let proposal = create_proposal(&log.network, log.version, time_ms, time_ms);
+        assert_eq!(
+            reading.accepts_proposal(&log.network, &proposal, peer_times),
+            expected
+        );
+    }
+}
+
+#[test]
+fn version_4_confirms_a_step_after_a_day_and_the_jump_ages_no_block() {
+    let mut log = Log::start(0);
+    log.version = ProposalVersion::V4;
     assert_eq!(log.add_blocks(86_400, DAY_MS), 0);
     assert_eq!(log.add_blocks(1, DAY_MS), DAY_MS);
     assert!(log.clock.get_retention_time_ms(log.block_ms) <= log.now_ms);
@@ -120,9 +187,9 @@ fn only_a_day_confirms_a_step_and_the_jump_ages_no_block() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_block_time_follows_a_wrong_step_within_the_budget() {
-    assert_eq!(Log::start(0).add_blocks(1, BUDGET_MS), 0, "known issue");
+fn block_time_follows_a_step_up_to_the_budget() {
+    assert_eq!(Log::start(0).add_blocks(1, BUDGET_MS), BUDGET_MS);
+    assert_eq!(Log::start(0).add_blocks(1, BUDGET_MS + 1), 0);
 }
 
 #[test]
@@ -192,7 +259,7 @@ fn is_accepted(
     let to_time = |offset_ms| CREATED_MS.strict_add_signed(offset_ms);
     let proposal = create_proposal(
         &network,
-        ProposalVersion::V4,
+        ProposalVersion::CURRENT,
         to_time(timestamp_ms),
         to_time(witnessed_ms),
     );
@@ -208,7 +275,7 @@ fn is_accepted(
 
 #[test]
 fn voter_bounds_both_times_of_a_proposal_also_after_an_outage() {
-    for clocks in [[0, 0, -1000], [0, 0, -DAY_MS]] {
+    for clocks in [[0, 0, -1000], [0, 0, 2000 - DAY_MS]] {
         assert!(is_accepted(clocks, [-30_000; 2], None) && is_accepted(clocks, [2000; 2], None));
         for times in [[0, -30_001], [-DAY_MS; 2], [2001, 0], [0, 1]] {
             assert!(!is_accepted(clocks, times, Some(0)), "{times:?}");

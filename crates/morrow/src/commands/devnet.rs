@@ -44,6 +44,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if existing_ids.is_none() {
         network.write_development_network()?;
     }
+    // All validators share this machine's clock, and a development network is often down for days.
+    for &id in existing_ids.iter().flatten() {
+        let directory = load_config(network, id)?.data_directory;
+        if directory.exists() {
+            morrow_node::confirm_time(&directory, std::time::SystemTime::now())?;
+        }
+    }
     let honest_count = validator_count - attackers.len();
     let commands = [vec![vec!["validator".to_owned()]; honest_count], attackers].concat();
     let first_hostile_id = ids.get(honest_count).copied().unwrap_or(usize::MAX);

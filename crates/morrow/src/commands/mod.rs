@@ -5,6 +5,7 @@ pub mod archive;
 pub mod attack;
 pub mod bench;
 pub mod completions;
+pub mod confirm_time;
 pub mod demo;
 pub mod devnet;
 pub mod dkg;

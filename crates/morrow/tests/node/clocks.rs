@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 use std::os::unix::fs::symlink;
+use std::process::{Command, Output};
+use std::time::{Duration, SystemTime};
 
 use morrow_client::{Outcome, get_unix_ms};
 use morrow_crypto::SigningKey;
@@ -10,7 +12,9 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::disk_shim::compile_shim;
-use crate::support::{TestNetwork, VALIDATOR_COUNT, create_fields, wait_until};
+use crate::support::{
+    TestNetwork, VALIDATOR_COUNT, assert_failure, create_command, create_fields, wait_until,
+};
 
 const HOUR_SECONDS: i64 = 3600;
 const ALL: Range<usize> = 0..VALIDATOR_COUNT;
@@ -42,22 +46,50 @@ impl ClockNetwork {
         clocks
     }
 
-    fn start_validators(&mut self) {
+    fn apply_clock(&self, index: usize, mut command: Command) -> Command {
+        command.env("LD_PRELOAD", self.shim_directory.path().join("shim.so"));
+        command.env("CLOCK_LINK", self.network.get_path(index, "clock"));
+        command
+    }
+
+    /// States to validator `index` that the time is `offset_seconds` after the real one.
+    fn confirm_time(&self, index: usize, offset_seconds: i64) -> Output {
+        let time = SystemTime::now() + Duration::from_secs(offset_seconds as u64);
+        let time = humantime::format_rfc3339_seconds(time).to_string();
+        let mut command = create_command(&["confirm-time", &time, "--config"]);
+        command.arg(self.network.get_path(index, "config.toml"));
+        self.apply_clock(index, command).output().unwrap()
+    }
+
+    fn wait_for_readiness_failure(&self, index: usize, expected: &str) {
+        wait_until(&format!("/readyz has `{expected}`"), || {
+            let response = self.network.get_http(index, "/readyz");
+            response.is_some_and(|(code, text)| code == 503 && text.contains(expected))
+        });
+    }
+
+    fn spawn_validators(&mut self) {
         for index in ALL {
-            let mut command = self.network.create_validator_command(index);
-            command.env("LD_PRELOAD", self.shim_directory.path().join("shim.so"));
-            command.env("CLOCK_LINK", self.network.get_path(index, "clock"));
+            let command = self.apply_clock(index, self.network.create_validator_command(index));
             self.network.spawn(index, command);
         }
+    }
+
+    fn start_validators(&mut self) {
+        self.spawn_validators();
         ALL.for_each(|index| self.network.wait_until_ready(index));
     }
 
     fn restart_with_error(&mut self, error_seconds: i64) {
+        self.stop_and_set_error(error_seconds);
+        self.start_validators();
+    }
+
+    fn stop_and_set_error(&mut self, error_seconds: i64) {
         for index in ALL {
             self.network.stop_validator(index, Signal::KILL);
         }
         self.set_error(ALL, error_seconds);
-        self.start_validators();
     }
 
     fn set_error(&self, indexes: Range<usize>, error_seconds: i64) {
@@ -111,9 +143,14 @@ async fn clocks_a_year_ahead_expire_and_prune_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restart_three_days_later_shows_that_time_and_is_safe_if_it_was_wrong() {
+async fn confirmed_restart_three_days_later_shows_that_time_and_is_safe_if_it_was_wrong() {
     let mut clocks = ClockNetwork::start().await;
-    clocks.restart_with_error(72 * HOUR_SECONDS);
+    clocks.stop_and_set_error(72 * HOUR_SECONDS);
+    for index in ALL {
+        let output = clocks.confirm_time(index, 72 * HOUR_SECONDS);
+        assert!(output.status.success(), "{output:?}");
+    }
+    clocks.start_validators();
     let key = SigningKey::from_seed([8; 32]);
     let fields = create_fields(&key, get_unix_ms() + 72_000 * HOUR_SECONDS as u64, 0);
     let transfer = fields.sign(&clocks.network.get_network(), &key).unwrap();
@@ -200,4 +237,31 @@ async fn clock_alert_follows_a_change_of_the_delay_bound() {
     wait_until("6 s are within 10 delay bounds", || {
         operators.network.get_metric(0, "morrow_clock_skewed") == 0.0
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_under_a_wrong_year_makes_no_block_and_cannot_be_confirmed_with_the_true_time() {
+    let mut clocks = ClockNetwork::start().await;
+    clocks.stop_and_set_error(365 * 24 * HOUR_SECONDS);
+    clocks.spawn_validators();
+    for index in ALL {
+        clocks.wait_for_readiness_failure(index, "over a day after the last block");
+        assert_failure(&clocks.confirm_time(index, 0), 1, "nothing is confirmed");
+    }
+    clocks.restart_with_error(0);
+    let receipts = clocks.network.submit_transfers(1, 0).await;
+    assert!(receipts[0].certified.header.timestamp_ms <= get_unix_ms());
+}
+
+/// To a process, a pause that its virtual machine does not count is a step of the wall clock.
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_machines_fail_readiness_until_their_time_is_confirmed() {
+    let clocks = ClockNetwork::start_with_error(-600);
+    clocks.set_error(ALL, 0);
+    ALL.for_each(|index| clocks.wait_for_readiness_failure(index, "receipts are dated"));
+    ALL.for_each(|index| assert!(clocks.confirm_time(index, 0).status.success()));
+    ALL.for_each(|index| clocks.network.wait_until_ready(index));
+    let submitted_ms = get_unix_ms();
+    let receipts = clocks.network.submit_transfers(1, 0).await;
+    assert!(receipts[0].certified.header.timestamp_ms >= submitted_ms);
 }

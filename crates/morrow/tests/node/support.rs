@@ -146,6 +146,14 @@ impl TestNetwork {
         self.children[index] = Some(command.spawn().unwrap());
     }
 
+    /// Confirms the clock to every validator, as a fixture's last block is over a day old.
+    pub fn confirm_time(&self) {
+        let directories = (0..MAX_PROCESS_COUNT).map(|index| self.get_path(index, "data"));
+        for directory in directories.filter(|path| path.exists()) {
+            morrow_node::confirm_time(&directory, std::time::SystemTime::now()).unwrap();
+        }
+    }
+
     pub fn copy_validator_to_twin(&self, index: usize) {
         let mut copy = Command::new("cp");
         copy.arg("-Rp")

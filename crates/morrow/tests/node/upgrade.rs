@@ -39,6 +39,7 @@ pub fn extract_fixture(name: &str) -> TestNetwork {
             config.http.listen = reserved.http.listen;
         });
     }
+    network.confirm_time();
     network
 }
 

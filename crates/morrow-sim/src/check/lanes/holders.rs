@@ -145,7 +145,7 @@ mod tests {
         let mut register_tip = |view, (parent_view, parent), lane, index| {
             let root = BatchId::create_root(ValidatorIndex(lane));
             let key = checker.register_proposal(&Proposal {
-                version: ProposalVersion::V4,
+                version: ProposalVersion::CURRENT,
                 view: View(view),
                 parent_view,
                 parent,
@@ -185,7 +185,7 @@ mod tests {
             .unwrap();
         let child = create_batch(parent.id, expiry_view);
         let proposal = Proposal {
-            version: ProposalVersion::V4,
+            version: ProposalVersion::CURRENT,
             view: View(20),
             parent_view: View(19),
             parent: network.id,

@@ -26,6 +26,7 @@ fn extract_network() -> TestNetwork {
     list.nodes[0].index = ValidatorIndex(4);
     list.nodes[0].url = format!("http://{}", network.get_address(4, 1));
     network.write_file("nodes.json", json!(list).to_string());
+    network.confirm_time();
     network
 }
 
