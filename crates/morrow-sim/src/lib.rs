@@ -16,6 +16,7 @@ mod ceremonies;
 mod check;
 mod html;
 mod keys;
+mod preemption;
 mod random;
 mod replay;
 mod report;
@@ -39,8 +40,8 @@ pub use html::{render_comparison_html, render_html};
 pub use morrow_core::Timing;
 pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
 pub use report::{
-    BankLatency, Counters, Distribution, IntervalReport, Percentiles, Report, ServiceReport,
-    StageLatencies,
+    BankLatency, Counters, Distribution, IntervalReport, Percentiles, Report, RoundLatencies,
+    ServiceReport, StageLatencies,
 };
 pub use resources::{CoreUsage, Resources};
 pub use runtime::{RunOptions, run, run_with_options};
@@ -54,7 +55,7 @@ pub use search::{
     search_strategies,
 };
 pub use shrink::{Shrunk, shrink};
-pub use sweep::{SweepControl, SweepSummary, get_current_scenario, sweep};
+pub use sweep::{SweepControl, SweepSummary, get_current_scenario, run_strictly, sweep};
 pub use trace::{Detail, TraceSink};
 pub use violation::{Check, Promise, Violation};
 pub use weakening::Weakening;

@@ -82,6 +82,8 @@ pub struct ServiceReport {
     pub max_durable_lag_ms: f64,
     /// Where transfers spent their time at the honest validators that ordered them.
     pub stage_ms: StageLatencies,
+    /// The rounds of votes of those transfers' blocks.
+    pub round_ms: RoundLatencies,
     /// One entry per `report_interval_ms`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub intervals: Vec<IntervalReport>,
@@ -97,6 +99,17 @@ pub struct StageLatencies {
     pub finalized: Distribution,
     pub sequenced: Distribution,
     pub durable: Distribution,
+}
+
+/// The time of each round of votes, as a benchmark on real machines reports it.
+#[derive(Clone, Debug, Serialize)]
+pub struct RoundLatencies {
+    /// From the arrival of the proposal to its notarization.
+    pub notarize: Distribution,
+    /// From the notarization to the finalization.
+    pub finalize: Distribution,
+    /// From the sequenced block to its durability certificate.
+    pub stored: Distribution,
 }
 
 /// One interval of a run.
@@ -152,6 +165,8 @@ pub struct Counters {
     /// By offense, the number of times that an honest validator reported one.
     pub offenses: BTreeMap<&'static str, u64>,
     pub guarded_views: u64,
+    /// Failed views and accusations of honest proposers that a preemption beyond Δ has excused.
+    pub preempted_turns: u64,
     /// By outcome, the number of submissions that ended in it.
     pub answers: BTreeMap<&'static str, u64>,
     pub submissions: u64,
@@ -174,6 +189,7 @@ impl Counters {
         self.state_losses += other.state_losses;
         self.invalid_shares += other.invalid_shares;
         self.guarded_views += other.guarded_views;
+        self.preempted_turns += other.preempted_turns;
         self.submissions += other.submissions;
         self.requests += other.requests;
         self.busy_answers += other.busy_answers;

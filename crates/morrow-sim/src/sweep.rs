@@ -118,9 +118,24 @@ pub fn sweep(
     Ok(shared.into_inner().expect("no observer panicked").0)
 }
 
+/// Runs `scenario`. If a preemption has excused a failure, it may have hidden a bug, so the report
+/// also gets the violations of the same scenario without preemption.
+pub fn run_strictly(scenario: &Scenario) -> Result<Report, ScenarioError> {
+    let mut report = run(scenario)?;
+    if report.counters.preempted_turns > 0 {
+        let mut unpreempted = scenario.clone();
+        unpreempted.machine.preemption_percent = 0;
+        for mut violation in run(&unpreempted)?.violations {
+            violation.message += " (with --set machine.preemption_percent=0)";
+            report.violations.push(violation);
+        }
+    }
+    Ok(report)
+}
+
 fn run_and_compare(scenario: &Scenario) -> Result<Report, ScenarioError> {
     CURRENT_SCENARIO.set(Some(scenario.clone()));
-    let mut report = run(scenario)?;
+    let mut report = run_strictly(scenario)?;
     if scenario.seed % REPEAT_PERIOD == REPEAT_PERIOD - 1 {
         let (first, second) = (&report.trace_hash, run(scenario)?.trace_hash);
         if *first != second {

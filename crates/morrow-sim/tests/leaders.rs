@@ -14,7 +14,7 @@ fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
     scenario.weaken = Some(Weakening::LocalSkipList);
     // Rare packet loss must not turn any of the checks off.
     scenario.network.packet_loss_ppm = 5;
-    let local = run(&scenario).unwrap();
+    let local = morrow_sim::run_strictly(&scenario).unwrap();
     assert!(local.counters.retransmitted_messages > 0);
     for check in [
         "different-skip-lists",

@@ -60,6 +60,7 @@ fn each_source_of_delay_raises_the_latency() {
     ideal.load.rate = 200;
     ideal.machine.max_cpu_time_percent = 1_000;
     ideal.network.delay_spike_ppm = 0;
+    ideal.machine.preemption_percent = 0;
     (
         ideal.machine.slow_machine_percent,
         ideal.machine.disk_stall_interval_ms,
@@ -70,7 +71,8 @@ fn each_source_of_delay_raises_the_latency() {
             .get_percentiles()
             .p99
     };
-    let changes: [fn(&mut Scenario); 4] = [
+    let changes: [fn(&mut Scenario); 5] = [
+        |scenario| scenario.machine.preemption_percent = 8,
         |scenario| scenario.network.delay_spike_ppm = 500_000,
         |scenario| scenario.network.packet_loss_ppm = 100_000,
         |scenario| scenario.machine.slow_machine_percent = 100,

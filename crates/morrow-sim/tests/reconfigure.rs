@@ -58,16 +58,17 @@ fn removing_any_boundary_rule_is_caught() {
             run_without_violation(&scenario).counters.handovers,
             scenario.changes.len() as u64
         );
-        let weakened = run(&Scenario {
-            weaken: Some(weakening),
-            ..scenario
-        })
-        .unwrap();
-        assert!(
-            has_failed_check(&weakened, check),
-            "{weakening}: {:?}",
-            weakened.violations
-        );
+        // A wrong seed can elect the right leader by chance.
+        let is_caught = |offset| {
+            let weakened = Scenario {
+                weaken: Some(weakening),
+                seed: scenario.seed + offset,
+                ..scenario.clone()
+            };
+            has_failed_check(&run(&weakened).unwrap(), check)
+        };
+        let seed_count = if weakening == GenesisSeed { 8 } else { 1 };
+        assert!((0..seed_count).any(is_caught), "{weakening}");
     }
 }
 

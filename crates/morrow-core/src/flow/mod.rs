@@ -10,6 +10,7 @@
 //! - `pending_batches` measures how fast the own batches become durable.
 //! - `submissions` holds the transfers that wait for the own lane's budget.
 //! - `peer_budgets` charges every message to its sender, and paces the answers.
+//! - `write_pacer` limits the packets that a driver sends on the bulk channel.
 
 mod allocation;
 mod congestion;
@@ -20,6 +21,7 @@ mod limits;
 mod peer_budgets;
 mod pending_batches;
 mod submissions;
+mod write_pacer;
 
 pub(crate) use self::lane_budgets::LaneBudgets;
 pub use self::limits::LaneLimits;
@@ -27,3 +29,4 @@ pub(crate) use self::pending_batches::get_congestion_delay;
 
 pub(crate) use self::peer_budgets::{MAX_QUEUED_ANSWERS, PeerBudgets, measure_answer};
 pub(crate) use self::submissions::SubmissionQueue;
+pub use self::write_pacer::WritePacer;

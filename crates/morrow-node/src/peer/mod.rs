@@ -18,7 +18,6 @@ mod liveness;
 mod mesh;
 #[cfg(test)]
 mod mesh_tests;
-mod pacer;
 mod registry;
 mod requests;
 mod resolver;

@@ -1,6 +1,7 @@
 //! The processor of one machine: its network thread, its consensus thread and the cores for jobs.
 
 use super::network_thread::NetworkThread;
+use crate::preemption::{PreemptionSchedule, ThreadKind};
 use crate::scenario::Scenario;
 use crate::time::Micros;
 
@@ -10,6 +11,8 @@ pub(super) struct Cpu {
     /// The capacity of all cores, in percent of one, less what the host takes.
     capacity_percent: u64,
     pub network_thread: NetworkThread,
+    pub consensus_preemption: PreemptionSchedule,
+    worker_preemption: PreemptionSchedule,
     consensus_free_ns: u64,
     /// The time of the consensus thread's work.
     pub consensus_busy_ns: u64,
@@ -23,12 +26,14 @@ pub(super) struct Cpu {
 }
 
 impl Cpu {
-    pub fn new(scenario: &Scenario, time_percent: u64) -> Self {
+    pub fn new(scenario: &Scenario, process: u16, time_percent: u64) -> Self {
         let core_count = scenario.machine.worker_count as u64 + 1;
         Self {
             time_percent,
             capacity_percent: core_count * u64::from(100 - scenario.machine.cpu_steal_percent),
-            network_thread: NetworkThread::new(scenario, time_percent),
+            network_thread: NetworkThread::new(scenario, process, time_percent),
+            consensus_preemption: PreemptionSchedule::new(scenario, process, ThreadKind::Consensus),
+            worker_preemption: PreemptionSchedule::new(scenario, process, ThreadKind::Worker),
             consensus_free_ns: 0,
             consensus_busy_ns: 0,
             process_busy_ns: 0,
@@ -49,7 +54,8 @@ impl Cpu {
     #[inline]
     pub fn charge_consensus_thread(&mut self, now: Micros, cost_ns: u64) {
         let duration_ns = self.scale_cost(cost_ns);
-        self.consensus_free_ns = self.consensus_free_ns.max(now * 1_000) + duration_ns;
+        let start_ns = self.consensus_free_ns.max(now * 1_000);
+        self.consensus_free_ns = self.consensus_preemption.find_end_ns(start_ns, duration_ns);
         self.consensus_busy_ns += duration_ns;
         self.process_busy_ns += duration_ns;
     }
@@ -76,7 +82,11 @@ impl Cpu {
         self.process_busy_ns += duration_ns;
         self.job_busy_ns += duration_ns;
         self.scheduled_ns += other_ns + duration_ns;
-        let end = self.get_output_time(now) + duration_ns / 1_000;
+        let submitted_ns = self.get_output_time(now) * 1_000;
+        let end = self
+            .worker_preemption
+            .find_end_ns(submitted_ns, duration_ns)
+            / 1_000;
         if is_preemptive {
             end
         } else {

@@ -131,12 +131,15 @@ impl Measurements {
     }
 
     pub fn into_report(self) -> ServiceReport {
+        let busiest_bank = self.find_top_bank(|latency| latency.get_percentiles().count as f64);
+        let (stage_ms, round_ms) = self.stages.into_latencies();
         ServiceReport {
-            busiest_bank: self.find_top_bank(|latency| latency.get_percentiles().count as f64),
+            busiest_bank,
             refusal_ms: self.refusal_latency,
             drain_ms: to_milliseconds(self.drain_time),
             max_durable_lag_ms: to_milliseconds(self.max_durable_lag),
-            stage_ms: self.stages.into_latencies(),
+            stage_ms,
+            round_ms,
             intervals: self.intervals,
         }
     }

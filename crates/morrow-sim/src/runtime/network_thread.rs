@@ -2,6 +2,7 @@
 //!
 //! It stands for a virtual machine's tunnel, or for the kernel's work on one interface queue.
 
+use crate::preemption::{PreemptionSchedule, ThreadKind};
 use crate::scenario::Scenario;
 
 /// Segmentation offload lets the thread handle this many bytes of one connection as one packet.
@@ -26,10 +27,11 @@ pub(super) struct NetworkThread {
     class_free_ns: [u64; 3],
     /// The total time of its work.
     pub busy_ns: u64,
+    preemption: PreemptionSchedule,
 }
 
 impl NetworkThread {
-    pub fn new(scenario: &Scenario, cpu_time_percent: u64) -> Self {
+    pub fn new(scenario: &Scenario, process: u16, cpu_time_percent: u64) -> Self {
         Self {
             packet_ns: scenario.machine.packet_cost_ns * cpu_time_percent / 100,
             kibibyte_ns: scenario.machine.kibibyte_cost_ns * cpu_time_percent / 100,
@@ -37,6 +39,7 @@ impl NetworkThread {
             free_ns: 0,
             class_free_ns: [0; 3],
             busy_ns: 0,
+            preemption: PreemptionSchedule::new(scenario, process, ThreadKind::Network),
         }
     }
 
@@ -56,13 +59,19 @@ impl NetworkThread {
         let packet_count = byte_count / SEGMENT_BYTES + u64::from(!is_coalesced);
         let cost_ns = packet_count * self.packet_ns + byte_count * self.kibibyte_ns / 1_024;
         self.busy_ns += cost_ns;
-        self.free_ns = self.free_ns.max(now_ns) + cost_ns;
+        self.free_ns = self
+            .preemption
+            .find_end_ns(self.free_ns.max(now_ns), cost_ns);
         // Under a backlog, each direction of bulk data gets at least half of the thread.
         let is_control = class == TrafficClass::Control;
         let shared_cost_ns = if is_control { cost_ns } else { 2 * cost_ns };
         let class_free_ns = &mut self.class_free_ns[class as usize];
         let latest_start_ns = (*class_free_ns).max(now_ns + self.max_queue_ns);
-        *class_free_ns = self.free_ns.min(latest_start_ns + shared_cost_ns);
+        *class_free_ns = self.free_ns;
+        if latest_start_ns < self.free_ns {
+            let latest_end_ns = self.preemption.find_end_ns(latest_start_ns, shared_cost_ns);
+            *class_free_ns = self.free_ns.min(latest_end_ns);
+        }
         if is_control && is_coalesced {
             previous_ns + cost_ns
         } else {
@@ -83,7 +92,8 @@ mod tests {
         scenario.machine.packet_cost_ns = packet_cost_ns;
         scenario.machine.kibibyte_cost_ns = kibibyte_cost_ns;
         scenario.network.max_ingress_control_delay_ms = 45;
-        NetworkThread::new(&scenario, 100)
+        scenario.machine.preemption_percent = 0;
+        NetworkThread::new(&scenario, 0, 100)
     }
 
     #[test]

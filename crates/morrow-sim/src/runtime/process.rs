@@ -50,6 +50,8 @@ pub(super) struct Process {
     pub disk_error_count: u16,
     /// What became due during a pause.
     pub deferred: Vec<Action>,
+    /// What became due while the consensus thread was preempted.
+    pub preempted_inputs: Vec<Action>,
     pub clock_offset_ms: i64,
     pub extra_sync_time: Micros,
     /// By log.
@@ -94,6 +96,7 @@ impl Process {
             stop_count: u16::from(role == Role::Crashed),
             disk_error_count: 0,
             deferred: Vec::new(),
+            preempted_inputs: Vec::new(),
             clock_offset_ms,
             extra_sync_time: 0,
             sync_blocked_until: [0; 2],

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use morrow_core::{BatchStage, Event};
+use morrow_core::{BatchStage, Event, ViewStage};
 use morrow_types::{DurableBlock, Subject, ValidatorIndex, View};
 
-use crate::report::{Distribution, StageLatencies};
+use crate::report::{Distribution, RoundLatencies, StageLatencies};
 use crate::time::Micros;
 
 /// A validator keeps the times of this many batches, and of as many views.
@@ -15,6 +15,8 @@ const HISTORY_LENGTH: usize = 1_024;
 struct History {
     /// By index in the own lane, when the batch was created, available and proposable.
     batches: BTreeMap<u64, [Micros; 3]>,
+    proposals: VecDeque<(View, Micros)>,
+    notarizations: VecDeque<(View, Micros)>,
     finalizations: VecDeque<(View, Micros)>,
     sequenced_blocks: VecDeque<(View, Micros)>,
 }
@@ -23,6 +25,8 @@ pub(super) struct Stages {
     /// By process.
     histories: Vec<History>,
     durations: [Distribution; 6],
+    /// The notarize and the finalize round.
+    rounds: [Distribution; 2],
 }
 
 impl Stages {
@@ -30,6 +34,7 @@ impl Stages {
         Self {
             histories: vec![History::default(); process_count],
             durations: Default::default(),
+            rounds: Default::default(),
         }
     }
 
@@ -52,11 +57,15 @@ impl Stages {
                     history.batches.pop_first();
                 }
             }
-            Event::Certified(certificate) => {
-                if let Subject::Finalize { view, .. } = certificate.subject {
-                    push_time(&mut history.finalizations, view);
-                }
-            }
+            Event::View {
+                view,
+                stage: ViewStage::Proposed { .. },
+            } => push_time(&mut history.proposals, *view),
+            Event::Certified(certificate) => match certificate.subject {
+                Subject::Notarize { view, .. } => push_time(&mut history.notarizations, view),
+                Subject::Finalize { view, .. } => push_time(&mut history.finalizations, view),
+                _ => {}
+            },
             Event::Sequenced { header, .. } => {
                 push_time(&mut history.sequenced_blocks, header.view);
             }
@@ -80,12 +89,16 @@ impl Stages {
         };
         let sequenced_at = find_first_time(&history.sequenced_blocks);
         let finalized_at = find_first_time(&history.finalizations).min(sequenced_at);
+        let notarized_at = find_first_time(&history.notarizations).min(finalized_at);
+        let proposed_at = find_first_time(&history.proposals).min(notarized_at);
         for (position, mut previous) in receipts {
             let part = &parts[parts.partition_point(|part| part.first_position <= position) - 1];
             let own_batch = part.batch.filter(|id| id.lane == ValidatorIndex(process));
             let Some(times) = own_batch.and_then(|id| history.batches.get(&id.index)) else {
                 continue;
             };
+            self.rounds[0].record(notarized_at - proposed_at);
+            self.rounds[1].record(finalized_at - notarized_at);
             let times = times.map(|time| time.min(finalized_at)).into_iter();
             let times = times.chain([finalized_at, sequenced_at, now]);
             for (durations, time) in self.durations.iter_mut().zip(times) {
@@ -95,7 +108,7 @@ impl Stages {
         }
     }
 
-    pub fn into_latencies(self) -> StageLatencies {
+    pub fn into_latencies(self) -> (StageLatencies, RoundLatencies) {
         let [
             batched,
             available,
@@ -104,13 +117,20 @@ impl Stages {
             sequenced,
             durable,
         ] = self.durations;
-        StageLatencies {
+        let [notarize, finalize] = self.rounds;
+        let rounds = RoundLatencies {
+            notarize,
+            finalize,
+            stored: durable.clone(),
+        };
+        let stages = StageLatencies {
             batched,
             available,
             proposable,
             finalized,
             sequenced,
             durable,
-        }
+        };
+        (stages, rounds)
     }
 }

@@ -200,6 +200,11 @@ impl Scenario {
             machine.cpu_steal_percent.into(),
             0..=99,
         )?;
+        check_range(
+            "preemption_percent",
+            machine.preemption_percent.into(),
+            0..=60,
+        )?;
         check_range("packet_cost_ns", machine.packet_cost_ns, 0..=100_000_000)?;
         check_range(
             "kibibyte_cost_ns",

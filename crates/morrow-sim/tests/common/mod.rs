@@ -2,7 +2,7 @@
 
 #![allow(dead_code)]
 
-use morrow_sim::{Check, Report, Scenario, SweepControl, SweepSummary, run, sweep};
+use morrow_sim::{Check, Report, Scenario, SweepControl, SweepSummary, run_strictly, sweep};
 
 pub fn generate(name: &str, seed: u64, validators: usize, views: u64) -> Scenario {
     Scenario::generate(name, seed, validators, views).unwrap()
@@ -10,7 +10,7 @@ pub fn generate(name: &str, seed: u64, validators: usize, views: u64) -> Scenari
 
 /// Runs `scenario` and asserts that it breaks no promise.
 pub fn run_without_violation(scenario: &Scenario) -> Report {
-    let report = run(scenario).unwrap();
+    let report = run_strictly(scenario).unwrap();
     assert_no_violation(scenario, &report);
     report
 }

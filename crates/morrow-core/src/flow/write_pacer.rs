@@ -3,31 +3,29 @@
 //! Each forwarded shard is a packet to every peer. Hostile lanes with small batches could otherwise
 //! cause so many packets that votes wait behind them. See `journal/flow-control-runs.md`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// The mean time between writes. At 150 validators, each peer then gets one every 45 ms.
 const WRITE_INTERVAL: Duration = Duration::from_micros(300);
 /// The writes of this much time may happen at once, so the broadcasts of one flush never wait.
 const BURST: Duration = Duration::from_millis(200);
 
-pub(super) struct WritePacer {
+/// Decides when a driver writes its queued bulk frames. Each `now` is a monotonic time.
+#[derive(Clone, Default)]
+pub struct WritePacer {
     /// When the writes so far would have ended at the mean rate.
-    charged_until: Instant,
+    charged_until: Duration,
 }
 
 impl WritePacer {
-    pub fn new(now: Instant) -> Self {
-        Self { charged_until: now }
-    }
-
     /// Call after a write that has emptied its queue. Any other write is full, and cannot be saved.
-    pub fn record_write(&mut self, now: Instant) {
+    pub fn record_write(&mut self, now: Duration) {
         self.charged_until = self.charged_until.max(now) + WRITE_INTERVAL;
     }
 
     /// Returns the time until the next round of writes.
-    pub fn get_delay(&self, now: Instant) -> Duration {
-        self.charged_until.saturating_duration_since(now + BURST)
+    pub fn get_delay(&self, now: Duration) -> Duration {
+        self.charged_until.saturating_sub(now + BURST)
     }
 }
 
@@ -37,8 +35,7 @@ mod tests {
 
     #[test]
     fn fifth_broadcast_to_150_peers_delays_the_next_even_after_idle_time() {
-        let mut pacer = WritePacer::new(Instant::now());
-        let now = Instant::now() + Duration::from_secs(60);
+        let (mut pacer, now) = (WritePacer::default(), Duration::from_secs(60));
         let delays_ms = [(); 6].map(|()| {
             (0..150).for_each(|_| pacer.record_write(now));
             pacer.get_delay(now).as_millis()

@@ -1,0 +1,35 @@
+# Simulated machines as uneven as real ones
+
+## Problem
+
+While 49 of 150 validators withhold their votes, each round waits for the slowest of the other 101. On real machines, release 0.4.0 took 100 to 150 ms for such a round, and
+put up to ten honest leaders on the skip list. The simulator took 69 to 110 ms. Timeouts tuned in it would have been tuned for the wrong network.
+
+Across the real validators, sync times and the wait for a worker correlated at 0.97, on mostly idle cores. So whole machines pause, most likely because their hosts preempt them.
+No steal time was recorded to confirm that. The slowest machine was another one in every run.
+
+## The model
+
+| Part | Choice | Options not taken |
+|---|---|---|
+| Preemption | Each thread loses 3 ms slots with its machine's share s, and 39 ms with s² / 2. Inputs wait while the consensus thread is preempted. | Delaying only the outputs, as a prototype did, is cheaper. But the slow validator's own timers and measurements would then be exact. |
+| The shares | Log-normal around 8%, with a factor of 2 for one standard deviation. The measured shares had medians of 8 to 11% and factors of 1.8 to 2.2. | The prototype listed each run's measured shares, so it could describe a past run and predict none. |
+| Change over time | Half of the variance is drawn anew every 30 s. A machine's logarithmic shares in two runs correlated at 0.25 to 0.64. The period is a guess within the runs' lengths. | |
+| Bulk writes | The node's own `WritePacer` | A second copy of its rule |
+| Syncs | A vote waits for as many syncs as the vote log has made on the simulated disk. | A setting for their number. Release 0.4.0 added a second sync and no simulation noticed, and a setting would have stayed at 1 too. |
+
+## Keeping the checks strict
+
+Preemption makes some messages take longer than Δ, and P4 promises nothing for those moments.
+
+| Option | Verdict |
+|---|---|
+| Limit preemptions so that Δ holds | The real rounds have a median above Δ, so this cannot fit them. |
+| Excuse a view if a measured delay exceeded Δ | A bug or an attack that slows validators would excuse itself. |
+| **Excuse it if the schedule of preemptions alone stretches one step beyond Δ** | Chosen. Nothing that validators do changes that schedule. |
+
+My first version had two holes, which existing tests found. It excused every view on links that alone exceed Δ. And it hid `honest-leader-failed` under `local-skip-list`.
+A machine whose links alone are too slow now has no excuse, and sweeps and tests repeat without preemption every run in which the excuse was used. `five-views` has no such excuse.
+
+Two tests turned out to pass by chance. Slow links raised the median receipt by 20 ms in only one of four seeds of release 0.4.0, so that test now compares the dispersal and the p99.
+A wrong first seed of an epoch can elect the right leader, so that test tries eight seeds.
