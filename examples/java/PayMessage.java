@@ -33,8 +33,8 @@ public final class PayMessage {
             "DbtrAcct", "DbtrAgt", "CdtrAgt", "Cdtr", "CdtrAcct", "UltmtCdtr", "RmtInf");
 
     public static void main(String[] arguments) throws Exception {
-        if (arguments.length != 4 || !arguments[2].matches("\\p{XDigit}{64}")) {
-            System.err.println("usage: java PayMessage.java URL TOKEN_FILE RECEIVER_KEY XML_FILE");
+        if (arguments.length != 4 || !arguments[2].matches("\\p{Alnum}{64,65}")) {
+            System.err.println("usage: java PayMessage.java URL TOKEN_FILE RECEIVER XML_FILE");
             System.exit(2);
         }
         String token = Files.readString(Path.of(arguments[1])).replace("\uFEFF", "").strip();

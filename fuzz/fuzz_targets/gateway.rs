@@ -6,8 +6,8 @@ use morrow_fuzz::apply_edits;
 use morrow_gateway::{
     MAX_BATCH_COUNT, Token, parse_batch, parse_block_range, parse_lookup, parse_order,
 };
-use morrow_payments::{Order, Reference};
-use morrow_types::MAX_MEMO_BYTES;
+use morrow_payments::{Order, Reference, parse_decimal_amount};
+use morrow_types::{Address, MAX_MEMO_BYTES};
 use serde_json::{Value, json};
 
 fn parse_value(bytes: &[u8]) -> Value {
@@ -17,8 +17,11 @@ fn parse_value(bytes: &[u8]) -> Value {
 fn check_order(order: &Order, value: &Value) {
     let get_text = |name: &str| value[name].as_str().unwrap_or_default();
     let payment = &order.payment;
-    assert_eq!(value["amount"].as_u64(), Some(payment.amount));
-    assert!(get_text("receiver").eq_ignore_ascii_case(&payment.receiver.to_string()));
+    let amount = (value["amount"].as_u64())
+        .or_else(|| get_text("amount").parse().ok())
+        .or_else(|| parse_decimal_amount(get_text("decimal_amount"), payment.currency).ok());
+    assert_eq!(amount, Some(payment.amount));
+    assert_eq!(get_text("receiver").parse(), Ok(Address(payment.receiver)));
     assert!(get_text("currency").eq_ignore_ascii_case(&payment.currency.to_string()));
     assert_eq!(get_text("memo").as_bytes(), payment.memo);
     assert!(payment.memo.len() <= MAX_MEMO_BYTES);

@@ -24,6 +24,7 @@ from morrow_client import (
     SigningKey,
     Transfer,
     Unknown,
+    format_address,
     generate_transfer_id,
     load_nodes,
 )
@@ -68,9 +69,9 @@ def test_every_outcome_of_a_real_network(devnet: Devnet) -> None:
 
 def test_files_are_interchangeable_with_the_command_line(devnet: Devnet, tmp_path: Path) -> None:
     key_path, receipt_path = tmp_path / "account.key", tmp_path / "receipt.json"
-    public_key = run_morrow("keygen", "--output", key_path).strip()
+    address = run_morrow("keygen", "--output", key_path).strip()
     key = SigningKey.load(key_path)
-    assert key.public_key.hex() == public_key
+    assert format_address(key.public_key) == address
     with Client.from_directory(devnet.directory) as client:
         transfer = key.sign_transfer(client.network, receiver=bytes(32), amount=5, currency="EUR")
         receipt = get_receipt(client.submit(transfer))
@@ -78,7 +79,7 @@ def test_files_are_interchangeable_with_the_command_line(devnet: Devnet, tmp_pat
     run_morrow("verify", "--genesis", devnet.directory / "genesis.json", receipt_path)
     rust_path, flags = (
         tmp_path / "rust.json",
-        [f"--sender={public_key}", f"--id={transfer.fields.id}"],
+        [f"--sender={address}", f"--id={transfer.fields.id}"],
     )
     run_morrow("receipt", "--directory", devnet.directory, *flags, "--output", rust_path)
     assert json.loads(rust_path.read_text()) == json.loads(receipt_path.read_text())

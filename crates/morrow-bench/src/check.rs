@@ -10,7 +10,7 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{FollowConfig, Follower, VerifiedBlock};
 use morrow_crypto::PublicKey;
-use morrow_types::{Currency, Height, TransferId};
+use morrow_types::{Amount, Currency, Height, TransferId};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ struct HistoryLine<'a> {
     status: &'a str,
     height: Option<Height>,
     sequence: Option<u64>,
-    amount: u64,
+    amount: Amount,
 }
 
 /// Reads one shard of the log, and compares it with a history if it was given one.
@@ -58,7 +58,7 @@ fn parse_line(text: &str) -> Result<(HistoryLine<'_>, Fingerprint)> {
         serde_json::from_str(text).with_context(|| format!("invalid line {text:.200}"))?;
     let (height, sequence) = (line.height.zip(line.sequence)).unwrap_or((Height(0), 0));
     let fingerprint =
-        Fingerprint::from_transfer(&line.sender, line.id, line.amount, height, sequence);
+        Fingerprint::from_transfer(&line.sender, line.id, line.amount.0, height, sequence);
     Ok((line, fingerprint))
 }
 

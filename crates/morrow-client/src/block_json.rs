@@ -1,6 +1,6 @@
 //! The JSON form of a verified block.
 
-use morrow_types::{LogHeader, TransferRef};
+use morrow_types::{LogHeader, MAX_JSON_NUMBER, TransferRef};
 
 use crate::VerifiedBlock;
 
@@ -51,7 +51,10 @@ fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferR
     buffer.extend_from_slice(br#"","id":""#);
     buffer.extend_from_slice(id.encode_lower(&mut uuid::Uuid::encode_buffer()).as_bytes());
     buffer.extend_from_slice(br#"","amount":"#);
+    let quote = (transfer.get_amount() > MAX_JSON_NUMBER).then_some(b'"');
+    buffer.extend(quote);
     buffer.extend_from_slice(itoa::Buffer::new().format(transfer.get_amount()).as_bytes());
+    buffer.extend(quote);
     buffer.extend_from_slice(br#","receiver":""#);
     append_hex(buffer, &transfer.get_receiver().0);
     buffer.extend_from_slice(br#"","currency":""#);

@@ -2,7 +2,7 @@
 
 use morrow_crypto::{Digest, PublicKey, Signature};
 use morrow_types::{
-    CertifiedHeader, LogHeader, LogVerifier, Network, ProofError, Receipt, TransferError,
+    Amount, CertifiedHeader, LogHeader, LogVerifier, Network, ProofError, Receipt, TransferError,
     TransferFields, TransferId,
 };
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,8 @@ struct TransferRecord {
     id: TransferId,
     sender: PublicKey,
     receiver: PublicKey,
-    amount: u64,
+    #[serde(deserialize_with = "Amount::deserialize_strictly")]
+    amount: Amount,
     currency: String,
     #[serde(with = "hex")]
     memo: Vec<u8>,
@@ -67,7 +68,7 @@ impl ReceiptFile {
                 id: transfer.get_id(),
                 sender: transfer.get_sender(),
                 receiver: transfer.get_receiver(),
-                amount: transfer.get_amount(),
+                amount: Amount(transfer.get_amount()),
                 currency: transfer.get_currency().to_string(),
                 memo: transfer.get_memo().to_vec(),
                 signature: transfer.get_signature(),
@@ -107,7 +108,7 @@ impl ReceiptFile {
             id,
             sender,
             receiver,
-            amount,
+            amount: amount.0,
             currency: currency.parse()?,
             memo,
         };

@@ -16,7 +16,7 @@ use prometheus::{
 
 use crate::{ApiError, Gateway};
 
-const PAYMENT_RESULTS: [&str; 4] = ["paid", "repeated", "conflict", "unknown"];
+const PAYMENT_RESULTS: [&str; 5] = ["paid", "repeated", "conflict", "invalid", "unknown"];
 
 pub struct Metrics {
     registry: Registry,
@@ -25,7 +25,7 @@ pub struct Metrics {
     pub log_failures: IntCounter,
     pub connections: IntGauge,
     /// In the order of `PAYMENT_RESULTS`.
-    payments: [IntCounter; 4],
+    payments: [IntCounter; 5],
     pending_payments: IntGauge,
     block_streams: IntGauge,
     ready: IntGauge,
@@ -95,11 +95,12 @@ impl Metrics {
     }
 
     pub fn count_payment(&self, status: &PaymentStatus) {
-        let [paid, repeated, conflict, unknown] = &self.payments;
+        let [paid, repeated, conflict, invalid, unknown] = &self.payments;
         match status {
             PaymentStatus::Paid { is_recorded, .. } if *is_recorded => repeated.inc(),
             PaymentStatus::Paid { .. } => paid.inc(),
             PaymentStatus::Refused(_) => conflict.inc(),
+            PaymentStatus::Invalid(_) => invalid.inc(),
             PaymentStatus::Unknown { .. } => unknown.inc(),
         }
     }

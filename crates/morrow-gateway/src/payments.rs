@@ -171,6 +171,10 @@ async fn resolve_status(
             let conflict = Box::pin(conflict).await;
             return Err(ApiError::from_refusal(&order.reference, &refusal, conflict));
         }
+        (PaymentStatus::Invalid(violation), _) => {
+            let message = format!("reference {} {violation}", order.reference);
+            return Err(ErrorCode::InvalidRequest.with_message(message));
+        }
         (PaymentStatus::Unknown { cause, .. }, _) => {
             return Err(ApiError::from_unknown_result(&order.reference, &cause));
         }

@@ -6,8 +6,8 @@ use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use morrow_client::FollowConfig;
-use morrow_payments::{Order, Origin, Payment, Reference};
-use morrow_types::{Height, MAX_MEMO_BYTES};
+use morrow_payments::{Order, Origin, Payment, Reference, parse_decimal_amount};
+use morrow_types::{Address, Amount, Height, MAX_MEMO_BYTES};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -23,7 +23,8 @@ pub const MAX_BATCH_COUNT: usize = 10_000;
 struct PaymentBody {
     reference: String,
     receiver: String,
-    amount: u64,
+    amount: Option<Amount>,
+    decimal_amount: Option<String>,
     currency: String,
     memo: Option<String>,
     allow_repeat: Option<bool>,
@@ -107,12 +108,22 @@ impl PaymentBody {
                 memo.len()
             )));
         }
+        let currency = parse_field("currency", &self.currency)?;
+        let amount = match (self.amount, self.decimal_amount) {
+            (Some(Amount(minor_units)), None) => minor_units,
+            (None, Some(text)) => parse_decimal_amount(&text, currency).map_err(|error| {
+                InvalidRequest.with_message(format_args!("decimal_amount is invalid: {error}"))
+            })?,
+            _ => {
+                return Err(InvalidRequest.with_message("expected either amount or decimal_amount"));
+            }
+        };
         Ok(Order {
             reference: parse_field("reference", &self.reference)?,
             payment: Payment {
-                receiver: parse_field("receiver", &self.receiver)?,
-                amount: self.amount,
-                currency: parse_field("currency", &self.currency)?,
+                receiver: parse_field::<Address>("receiver", &self.receiver)?.0,
+                amount,
+                currency,
                 memo,
             },
             origin: Origin::Program,
@@ -207,7 +218,7 @@ mod tests {
         for (fields, expected) in [
             (r#""amount":12.50"#, "amount: invalid type: floating point"),
             (r#""amount":1e2"#, "amount: invalid type: floating point"),
-            (r#""amount":-1"#, "amount: invalid value"),
+            (r#""amount":-1"#, "amount: invalid type: integer `-1`"),
             (r#""amount":18446744073709551616"#, "amount: invalid type"),
             (r#""amount":1,"amount":2"#, "duplicate field `amount`"),
             (r#""amount":1,"fee":2"#, "unknown field `fee`"),
@@ -216,7 +227,7 @@ mod tests {
                 r#""amount":1,"reference":"s""#,
                 "duplicate field `reference`",
             ),
-            (r#""memo":"""#, "missing field `amount`"),
+            (r#""memo":"""#, "either amount or decimal_amount"),
             (&long_memo, "memo has 4098 bytes"),
         ] {
             let message = parse_body(&format_body(fields)).unwrap_err().message;

@@ -1,13 +1,13 @@
 //! Decides from the record whether an order is paid, refused, sent again or given a new id.
 
 use anyhow::{Context, Result};
-use morrow_types::{MAX_MEMO_BYTES, TransferId};
+use morrow_types::TransferId;
 
 use crate::id::{Tag, get_tag};
 use crate::payment::truncate_digest;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::state_file::{CompetingAttempt, Entry, Settlement, Tables};
-use crate::{Order, Origin, Reference, Refusal};
+use crate::{Order, Origin, PaymentPolicy, PolicyViolation, Reference, Refusal};
 
 /// What a record holds for a reference.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ pub enum Decision {
     /// The record has no attempt. The order may be sent under this tag.
     New(Tag),
     Send(Attempt),
+    Invalid(PolicyViolation),
 }
 
 impl Decision {
@@ -40,8 +41,24 @@ impl Decision {
         match self {
             Self::Paid(Settlement { id, .. }) | Self::Send(Attempt { id, .. }) => Some(get_tag(id)),
             Self::New(tag) => Some(*tag),
-            Self::Refused { .. } => None,
+            Self::Refused { .. } | Self::Invalid(_) => None,
         }
+    }
+
+    /// Applies `policy` unless the state file has a payment or an attempt of `order`.
+    pub fn apply_policy(self, order: &Order, policy: &PaymentPolicy) -> Self {
+        if matches!(
+            self,
+            Self::New(_)
+                | Self::Send(Attempt {
+                    is_recorded: false,
+                    ..
+                })
+        ) && let Err(violation) = policy.check_payment(&order.payment)
+        {
+            return Self::Invalid(violation);
+        }
+        self
     }
 }
 
@@ -58,9 +75,6 @@ pub struct Attempt {
 
 pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
     let refuse = |refusal, is_final| Ok(Decision::Refused { refusal, is_final });
-    if order.payment.memo.len() > MAX_MEMO_BYTES {
-        return refuse(Refusal::MemoTooLong(order.payment.memo.len()), true);
-    }
     let tag = match resolve_reference(tables, &order.reference)? {
         Resolution::Found(entry, is_exact) => return decide_repeat(tables, order, entry, is_exact),
         Resolution::Unused(tag) => tag,

@@ -17,8 +17,8 @@ use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height, rec
 use crate::run::{Pass, PaymentRun};
 use crate::submissions::Submissions;
 use crate::{
-    Conflict, Order, Payment, PaymentStatus, Reference, ReferenceState, Refusal, Settlement,
-    StateFile, Timestamp,
+    Conflict, Order, Payment, PaymentPolicy, PaymentStatus, Reference, ReferenceState, Refusal,
+    Settlement, StateFile, Timestamp,
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
@@ -51,6 +51,7 @@ pub enum StoredReceipts {
 pub struct Payer {
     log: LogReader,
     submissions: Submissions,
+    policy: Arc<PaymentPolicy>,
     stores_receipts: bool,
     /// The result of the first wait for the end of the log.
     catch_up: OnceCell<Result<(), String>>,
@@ -70,6 +71,7 @@ impl Payer {
         Self {
             stores_receipts: config.stored_receipts != StoredReceipts::None,
             submissions: Submissions::default(),
+            policy: Arc::default(),
             catch_up: OnceCell::new(),
             stall_ms: AtomicU64::new(0),
             paid_height: AtomicU64::new(0),
@@ -82,6 +84,11 @@ impl Payer {
                 config.stored_receipts == StoredReceipts::All,
             ),
         }
+    }
+
+    /// Replaces the default limits on new payments.
+    pub fn set_policy(&mut self, policy: PaymentPolicy) {
+        self.policy = policy.into();
     }
 
     /// Starts one timeout that reading the log, checking and paying share, for a command with one
@@ -118,7 +125,13 @@ impl Payer {
     }
 
     pub(crate) fn create_run(&self, orders: Arc<[Order]>) -> PaymentRun<'_> {
-        PaymentRun::new(&self.log, &self.submissions, orders, self.stores_receipts)
+        PaymentRun::new(
+            &self.log,
+            &self.submissions,
+            &self.policy,
+            orders,
+            self.stores_receipts,
+        )
     }
 
     pub(crate) async fn run_check(&self, orders: Arc<[Order]>) -> Result<PaymentRun<'_>> {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use morrow_client::UnknownCause;
 use morrow_crypto::Digest;
-use morrow_types::{MAX_MEMO_BYTES, TransferId};
+use morrow_types::TransferId;
 use serde::Serialize;
 
-use crate::{FieldSet, Reference, Settlement, Timestamp};
+use crate::{FieldSet, PolicyViolation, Reference, Settlement, Timestamp};
 
 /// What is known about an order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub enum PaymentStatus {
     },
     /// This order was not paid, because it conflicts with an earlier one.
     Refused(Refusal),
+    /// The reference is new, and this order was not sent.
+    Invalid(PolicyViolation),
     /// The order may or may not be paid. Repeating it is safe.
     Unknown {
         /// The latest id that the state file has for it.
@@ -109,8 +111,6 @@ pub enum Refusal {
         reference: Option<Reference>,
         created: Timestamp,
     },
-    #[error("has a memo of {0} bytes, above the limit of {MAX_MEMO_BYTES}")]
-    MemoTooLong(usize),
 }
 
 fn describe_reference(reference: &Option<Reference>) -> String {
@@ -150,7 +150,6 @@ impl Refusal {
             }
             Self::EqualPayment { .. } => ("equal_payment", Unknown),
             Self::UnfinishedFile { .. } => ("unfinished_file", Unknown),
-            Self::MemoTooLong(_) => ("memo_too_long", Unknown),
         }
     }
 

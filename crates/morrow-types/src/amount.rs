@@ -42,17 +42,34 @@ impl Serialize for Amount {
 
 impl<'de> Deserialize<'de> for Amount {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(AmountVisitor)
+        deserializer.deserialize_any(AmountVisitor {
+            min_string_value: 0,
+        })
     }
 }
 
-struct AmountVisitor;
+impl Amount {
+    /// Refuses a string for a value up to [`MAX_JSON_NUMBER`], as the receipt format does.
+    pub fn deserialize_strictly<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(AmountVisitor {
+            min_string_value: MAX_JSON_NUMBER + 1,
+        })
+    }
+}
+
+struct AmountVisitor {
+    min_string_value: u64,
+}
 
 impl Visitor<'_> for AmountVisitor {
     type Value = Amount;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("minor units of up to 64 bits, as an integer or a string of its digits")
+        formatter.write_str(
+            "minor units of up to 64 bits, as an integer, or above 2^53 as a string of digits",
+        )
     }
 
     fn visit_u64<E>(self, value: u64) -> Result<Amount, E> {
@@ -64,7 +81,7 @@ impl Visitor<'_> for AmountVisitor {
         let amount = text
             .parse()
             .ok()
-            .filter(|it: &Amount| it.0.to_string() == text);
+            .filter(|it: &Amount| it.0 >= self.min_string_value && it.0.to_string() == text);
         amount.ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
     }
 }

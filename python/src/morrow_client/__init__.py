@@ -1,5 +1,6 @@
 """A client for Morrow that verifies every receipt and block."""
 
+from .address import format_address, parse_address
 from .chain import Block, ChainVerifier
 from .client import Client
 from .errors import FormatError, MorrowError, ProofError, UnavailableError
@@ -50,6 +51,8 @@ __all__ = [
     "UnavailableError",
     "Unknown",
     "UnknownCause",
+    "format_address",
     "generate_transfer_id",
     "load_nodes",
+    "parse_address",
 ]

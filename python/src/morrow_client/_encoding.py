@@ -28,6 +28,11 @@ def encode_list(items: Sequence[bytes]) -> bytes:
     return encode_integer(len(items), 4) + b"".join(items)
 
 
+def encode_amount(amount: int) -> int | str:
+    """Returns the JSON value. Many parsers would round a number above 2^53."""
+    return str(amount) if amount > 2**53 else amount
+
+
 def hash_value(domain: str, encoded: bytes) -> bytes:
     return hashlib.sha256(encode_text(domain) + encoded).digest()
 
@@ -107,6 +112,13 @@ class Record:
 
     def get_integer(self, field: str, bit_count: int) -> int:
         return check_integer(f"{self._name}.{field}", self._fields[field], bit_count)
+
+    def get_amount(self, field: str) -> int:
+        """Reads a 64-bit integer from a number, or from the string of `encode_amount`."""
+        value = self._fields[field]
+        if isinstance(value, str) and re.fullmatch("[0-9]{1,20}", value):
+            value = int(value) if encode_amount(int(value)) == value else value
+        return check_integer(f"{self._name}.{field}", value, 64)
 
     def get_integer_list(self, field: str, bit_count: int) -> list[int]:
         return [check_integer(name, item, bit_count) for name, item in self._get_items(field)]

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Self
 from uuid import UUID
 
-from ._encoding import FORMAT_VERSION, Record, StrPath, read_text_file
+from ._encoding import FORMAT_VERSION, Record, StrPath, encode_amount, read_text_file
 from ._merkle import compute_path_root, hash_leaf
 from .errors import FormatError, ProofError
 from .header import CertifiedHeader
@@ -83,7 +83,7 @@ class Receipt:
                 "id": str(fields.id),
                 "sender": fields.sender.hex(),
                 "receiver": fields.receiver.hex(),
-                "amount": fields.amount,
+                "amount": encode_amount(fields.amount),
                 "currency": fields.currency,
                 "memo": fields.memo.hex(),
                 "signature": self.transfer.signature.hex(),
@@ -105,7 +105,7 @@ def _read_transfer(receipt: Record) -> Transfer:
         UUID(id_text),
         record.get_bytes("sender", 32),
         record.get_bytes("receiver", 32),
-        record.get_integer("amount", 64),
+        record.get_amount("amount"),
         currency,
         record.get_bytes("memo"),
     )

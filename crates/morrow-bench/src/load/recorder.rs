@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use morrow_client::{AttemptRecord, Outcome, UnknownCause};
 use morrow_crypto::PublicKey;
-use morrow_types::{Height, TransferId};
+use morrow_types::{Amount, Height, TransferId};
 use serde::Serialize;
 
 use super::measurement::Measurement;
@@ -29,7 +29,7 @@ pub struct Record {
     status: &'static str,
     height: Option<Height>,
     sequence: Option<u64>,
-    amount: u64,
+    amount: Amount,
     /// From the transfer's first scheduled send.
     latency_us: u64,
     #[serde(skip)]
@@ -62,7 +62,7 @@ impl Record {
             status: outcome.get_name(),
             height: receipt.map(|receipt| receipt.certified.header.height),
             sequence: receipt.map(|receipt| receipt.get_sequence()),
-            amount: payment.amount,
+            amount: Amount(payment.amount),
             latency_us: finished_us.saturating_sub(payment.offset_us),
             payment,
             position: receipt.map(|receipt| receipt.position),
@@ -188,7 +188,7 @@ impl Recorder {
             *measurement.blocks.entry(height.0).or_default() += Fingerprint::from_transfer(
                 &record.sender,
                 record.id,
-                record.amount,
+                record.amount.0,
                 height,
                 sequence,
             );

@@ -18,7 +18,7 @@ use crate::file_payment::SharedFileGuard;
 use crate::id::Tag;
 use crate::log::{LogReader, Progress, UncomparedStateFile};
 use crate::submissions::Submissions;
-use crate::{FieldSet, Order, PaymentStatus, Refusal, UnknownResult};
+use crate::{FieldSet, Order, PaymentPolicy, PaymentStatus, Refusal, UnknownResult};
 
 /// How often one call sends an order before it reports an unknown result.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -28,6 +28,7 @@ const OUTCOME_GRACE: Duration = Duration::from_secs(1);
 pub struct PaymentRun<'a> {
     log: &'a LogReader,
     submissions: &'a Submissions,
+    policy: &'a Arc<PaymentPolicy>,
     orders: Arc<[Order]>,
     stores_receipts: bool,
     /// By the index of the order. An order without a status is still open.
@@ -49,12 +50,14 @@ impl<'a> PaymentRun<'a> {
     pub fn new(
         log: &'a LogReader,
         submissions: &'a Submissions,
+        policy: &'a Arc<PaymentPolicy>,
         orders: Arc<[Order]>,
         stores_receipts: bool,
     ) -> Self {
         Self {
             log,
             submissions,
+            policy,
             statuses: vec![None; orders.len()],
             orders,
             stores_receipts,
@@ -117,6 +120,7 @@ impl<'a> PaymentRun<'a> {
             orders: self.orders.clone(),
             indexes,
             returns_receipts: !self.receipts.is_empty(),
+            policy: self.policy.clone(),
             file_guard: self.file_guard.clone(),
         };
         let (output, mut conflicts) = (input.run_pass(&self.log.state_file).await?, Vec::new());
@@ -146,6 +150,9 @@ impl<'a> PaymentRun<'a> {
                         conflicts.push((index, fields));
                     }
                     (is_final || pass != Pass::Offline).then_some(PaymentStatus::Refused(refusal))
+                }
+                Decision::Invalid(violation) => {
+                    (pass != Pass::Offline).then_some(PaymentStatus::Invalid(violation))
                 }
                 Decision::New(_) => None,
                 Decision::Send(attempt) => {

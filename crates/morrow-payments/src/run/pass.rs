@@ -8,7 +8,7 @@ use morrow_types::Receipt;
 use crate::decision::{Decision, decide_order, record_attempt};
 use crate::file_payment::SharedFileGuard;
 use crate::state_file::Tables;
-use crate::{Order, StateFile, UnknownResult};
+use crate::{Order, PaymentPolicy, StateFile, UnknownResult};
 
 /// What a pass over the open orders may conclude.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,6 +27,7 @@ pub struct PassInput {
     /// Those of the orders to decide.
     pub indexes: Vec<usize>,
     pub returns_receipts: bool,
+    pub policy: Arc<PaymentPolicy>,
     pub file_guard: Option<SharedFileGuard>,
 }
 
@@ -78,7 +79,7 @@ fn decide_all(tables: &mut Tables, input: Weak<PassInput>) -> Result<Option<Pass
             return Ok(None);
         }
         let order = &input.orders[index];
-        let mut decision = decide_order(tables, order)?;
+        let mut decision = decide_order(tables, order)?.apply_policy(order, &input.policy);
         if input.pass == Pass::Send && output.blocking_cause.is_none() {
             decision = input.record_attempt(tables, order, decision)?;
         }

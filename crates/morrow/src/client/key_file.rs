@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_keys::create_secret_file;
 use morrow_node::read_secret_file;
+use morrow_types::{Address, AddressError};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -41,6 +42,11 @@ pub fn create_key_file(path: &Path, key: &SigningKey) -> Result<()> {
 pub fn read_key_file(path: &Path) -> Result<SigningKey> {
     parse_key_file(&read_secret_file(path)?)
         .with_context(|| format!("{} is not a key file from `morrow keygen`", path.display()))
+}
+
+/// Parses a flag's public key, also in the form that `morrow keygen` prints.
+pub fn parse_public_key(text: &str) -> Result<PublicKey, AddressError> {
+    text.parse().map(|Address(key)| key)
 }
 
 fn parse_key_file(bytes: &[u8]) -> Result<SigningKey> {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use morrow_client::ReceiptFile;
 use morrow_crypto::PublicKey;
 use morrow_payments::{Conflict, Payment, Settlement};
-use morrow_types::{Height, LogVerifier, Network, Receipt, TransferId, read_text_file};
+use morrow_types::{Amount, Height, LogVerifier, Network, Receipt, TransferId, read_text_file};
 use serde::Serialize;
 
 use crate::output::{print_json, print_line};
@@ -48,7 +48,7 @@ struct OrderedTransfer {
     height: Height,
     sequence: u64,
     receiver: PublicKey,
-    amount: u64,
+    amount: Amount,
     currency: String,
     /// Hexadecimal.
     memo: String,
@@ -78,7 +78,7 @@ impl TransferResult {
             height: settlement.height,
             sequence: settlement.sequence,
             receiver: payment.receiver,
-            amount: payment.amount,
+            amount: Amount(payment.amount),
             currency: payment.currency.to_string(),
             memo: hex::encode(&payment.memo),
         };
@@ -130,7 +130,7 @@ impl fmt::Display for TransferResult {
                 formatter,
                 "\nreceiver  {}\namount    {} minor units of {}\nheight    {}\nsequence  {}",
                 ordered.receiver,
-                ordered.amount,
+                ordered.amount.0,
                 ordered.currency,
                 ordered.height,
                 ordered.sequence
@@ -163,10 +163,12 @@ pub fn read_receipt_file(
         .with_context(|| format!("{} is not valid", path.display()))
 }
 
-/// Writes `receipt` for `morrow verify`. An existing file is kept, and must have the same bytes.
+/// Writes `receipt` for `morrow verify`. An existing file is kept, and must have the same contents.
 pub fn write_receipt_file(path: &Path, network: &Network, receipt: &Receipt) -> Result<()> {
-    let text = serde_json::to_string_pretty(&ReceiptFile::new(network, receipt))? + "\n";
-    if read_text_file(path).is_ok_and(|existing| existing == text) {
+    let file = ReceiptFile::new(network, receipt);
+    let text = serde_json::to_string_pretty(&file)? + "\n";
+    let is_equal = |text: String| morrow_types::parse_strict_json(&text).ok() == Some(file);
+    if read_text_file(path).is_ok_and(is_equal) {
         return Ok(());
     }
     morrow_keys::create_secret_file(path, text)

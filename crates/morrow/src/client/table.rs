@@ -43,6 +43,11 @@ impl Row<'_> {
             .unwrap_or("")
     }
 
+    /// Returns whether the header has `column`.
+    pub fn has_column(&self, column: &str) -> bool {
+        self.columns.iter().any(|name| name == column)
+    }
+
     /// Returns whether the row has more cells than the header. The extra ones are empty.
     pub fn has_extra_cells(&self) -> bool {
         self.record.len() > self.columns.len()

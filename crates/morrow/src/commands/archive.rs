@@ -89,7 +89,7 @@ struct ReceiptArguments {
     /// A file from `morrow archive export`
     archive: PathBuf,
     /// The sender's public key
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key)]
     sender: PublicKey,
     /// The transfer's id
     #[arg(long)]

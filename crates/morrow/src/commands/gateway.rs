@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 
 use crate::client::account::AccountArguments;
 use crate::client::connection::{ConnectionArguments, NoNodeAnswers};
+use crate::client::policy::PolicyArguments;
 use crate::client::run_async;
 use crate::output::UsageError;
 
@@ -25,11 +26,13 @@ const MAX_THREAD_COUNT: usize = 8;
 /// Serve payments over HTTP and JSON, and pay each reference once
 ///
 /// /openapi.json describes the API. SIGTERM or SIGINT stops it cleanly. SIGHUP reloads the tokens,
-/// the node list and all certificates.
+/// the allowed receivers, the node list and all certificates.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
+    #[command(flatten)]
+    policy: PolicyArguments,
     /// The address to serve. Any but a loopback address needs --server-certificate
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8400", value_parser = resolve_address)]
     listen: SocketAddr,
@@ -99,12 +102,17 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             StoredReceipts::All
         },
     };
-    let create_settings = move |client: Client, credentials| Settings {
-        payer: Payer::new(client.clone(), state_file.clone(), config),
-        client,
-        credentials,
+    let create_settings = move |client: Client, credentials, policy| {
+        let mut payer = Payer::new(client.clone(), state_file.clone(), config);
+        payer.set_policy(policy);
+        Settings {
+            payer,
+            client,
+            credentials,
+        }
     };
-    let server = Server::new(create_settings(client, credentials), limits)?;
+    let policy = arguments.policy.load_policy()?;
+    let server = Server::new(create_settings(client, credentials, policy), limits)?;
     let listener = bind_listener("--listen", arguments.listen)?;
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
 
@@ -124,7 +132,11 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             "genesis defines network {network_id}, expected {}",
             network.id
         );
-        Ok(create_settings(client, credentials))
+        Ok(create_settings(
+            client,
+            credentials,
+            arguments.policy.load_policy()?,
+        ))
     };
     let reloaded = server.clone();
     tokio::spawn(reload_signal.handle_reloads(move || {

@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use morrow_crypto::SigningKey;
 use morrow_payments::StateFile;
+use morrow_types::Address;
 
 use crate::client::account::get_state_path;
 use crate::client::connection::load_network;
 use crate::client::key_file::create_key_file;
 use crate::output::{print_json, print_line};
 
-/// Create an account's Ed25519 key and print its public key
+/// Create an account's Ed25519 key and print its address
 ///
 /// It also creates FILE.state, in which `morrow submit` records the references that the key has
 /// paid.
@@ -50,8 +51,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if let Some((network, _)) = genesis {
         StateFile::open(&state_path, &key, &network, true)?;
     }
+    let address = Address(key.public_key());
     if arguments.json {
-        return print_json(&serde_json::json!({ "public_key": key.public_key() }));
+        return print_json(
+            &serde_json::json!({ "public_key": address.0, "address": address.to_string() }),
+        );
     }
-    print_line(key.public_key())
+    print_line(address)
 }

@@ -17,7 +17,7 @@ use crate::client::run_async;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The sender's public key
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key)]
     sender: PublicKey,
     /// The transfer's id
     #[arg(long)]

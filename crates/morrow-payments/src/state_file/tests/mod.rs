@@ -172,6 +172,7 @@ fn describe_decision(tables: &mut Tables, order: &Order) -> String {
         Decision::New(_) => "new".to_owned(),
         Decision::Send(_) => "sent".to_owned(),
         Decision::Refused { refusal, .. } => refusal.to_string(),
+        Decision::Invalid(violation) => violation.to_string(),
     }
 }
 

@@ -50,7 +50,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ID", requires = "new_identity", value_parser = parse_member_id)]
     member: Option<MemberId>,
     /// The next admin key [default: that of --admin-key, or else the current one]
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key)]
     admin_public_key: Option<PublicKey>,
     #[command(flatten)]
     signer: SignerArguments,

@@ -135,7 +135,7 @@ fn select_refused_row<'a>(
 ) -> Option<(&'a Order, &'a PaymentStatus)> {
     Some((
         order,
-        status.filter(|it| matches!(it, PaymentStatus::Refused(_)))?,
+        status.filter(|it| matches!(it, PaymentStatus::Refused(_) | PaymentStatus::Invalid(_)))?,
     ))
 }
 
@@ -162,7 +162,7 @@ impl Report {
                     settlement,
                     is_recorded,
                 } => (Some(settlement.id), Some(settlement), is_recorded),
-                PaymentStatus::Refused(_) => (None, None, false),
+                PaymentStatus::Refused(_) | PaymentStatus::Invalid(_) => (None, None, false),
                 PaymentStatus::Unknown { id, .. } => (id, None, false),
             };
             self.acknowledged_count += usize::from(settlement.is_some());

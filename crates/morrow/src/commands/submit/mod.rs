@@ -8,7 +8,7 @@ mod totals;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::SigningKey;
 use morrow_payments::{
@@ -19,6 +19,7 @@ use single::TransferArguments;
 
 use crate::client::account::AccountArguments;
 use crate::client::connection::ConnectionArguments;
+use crate::client::policy::PolicyArguments;
 use crate::client::run_async;
 
 /// Sign and submit one transfer or a CSV file of transfers, and wait for verified receipts
@@ -30,6 +31,8 @@ use crate::client::run_async;
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
+    #[command(flatten)]
+    policy: PolicyArguments,
     /// Report a transfer as unknown after waiting this long for the network [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     timeout: Option<u32>,
@@ -88,6 +91,9 @@ impl Arguments {
         let (transfer, payment) = (&self.transfer, self.transfer.to_payment()?);
         self.run_with_client(async |client| {
             if let Some(id) = transfer.id {
+        (self.policy.load_policy()?.check_payment(&payment)).map_err(|violation| {
+            anyhow!("id {id} {violation}. This run sent nothing, and `morrow receipt` shows whether an earlier one has paid it")
+        })?;
                 return transfer
                     .submit_with_id(client, &key, (id, payment), self.json)
                     .await;
@@ -146,6 +152,7 @@ impl Arguments {
             },
         };
         let mut payer = Payer::new(client.clone(), record, config);
+        payer.set_policy(self.policy.load_policy()?);
         // A file can take far longer than one timeout on a healthy network.
         if self.file.file.is_none() {
             payer.start_shared_timeout();
@@ -170,6 +177,7 @@ fn get_status_name(status: &PaymentStatus) -> &'static str {
     match status {
         PaymentStatus::Paid { .. } => "acknowledged",
         PaymentStatus::Refused(_) => "conflict",
+        PaymentStatus::Invalid(_) => "invalid",
         PaymentStatus::Unknown { .. } => "unknown",
     }
 }
@@ -179,6 +187,7 @@ fn describe_failure(reference: &Reference, status: &PaymentStatus) -> Option<Str
     let (failure, next_action) = match status {
         PaymentStatus::Paid { .. } => return None,
         PaymentStatus::Refused(refusal) => (refusal.to_string(), refusal.get_next_action()),
+        PaymentStatus::Invalid(violation) => (violation.to_string(), None),
         PaymentStatus::Unknown { cause, .. } => {
             (format!("is unknown: {cause}"), cause.get_next_action())
         }

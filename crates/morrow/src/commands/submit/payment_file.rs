@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::hash_parts;
-use morrow_payments::{Order, Origin, Payment, Reference, Timestamp};
-use morrow_types::{Amount, MAX_MEMO_BYTES};
+use morrow_payments::{Order, Origin, Payment, Reference, Timestamp, parse_decimal_amount};
+use morrow_types::{Address, Amount, Currency, MAX_MEMO_BYTES};
 
 use super::totals::ControlTotals;
 use crate::client::currency_amount::CurrencyAmount;
@@ -22,7 +22,8 @@ const ROWS_PER_CHUNK: usize = 4096;
 #[command(next_help_heading = "A file of transfers")]
 #[group(conflicts_with = "TransferArguments")]
 pub struct FileArguments {
-    /// A CSV file with the header reference,receiver,amount,currency and optionally memo
+    /// A CSV file with the header reference,receiver,amount,currency and optionally memo. A column
+    /// decimal_amount, in whole units, can replace amount
     #[arg(long, value_name = "FILE", group = "identity", requires = "created")]
     pub file: Option<PathBuf>,
     /// When the file was first made, such as 2027-01-08T09:30:00Z. Pass the same time to every rerun,
@@ -56,27 +57,32 @@ impl FileArguments {
         let (mut chunks, mut orders, mut totals) =
             (Vec::new(), Vec::new(), ControlTotals::default());
         let mut references = HashSet::new();
-        let required = ["reference", "receiver", "amount", "currency"];
-        read_table(path, &required, &["memo"], |row| {
-            ensure!(
-                totals.row_count < MAX_ROW_COUNT,
-                "the file has more than {MAX_ROW_COUNT} rows"
-            );
-            self.check_row_end(&row)?;
-            let reference = parse_new_reference(&row, &mut references)?;
-            let payment = parse_payment(&row)?;
-            totals.add_payment(&payment);
-            orders.push(Order {
-                is_repeat_allowed: allowed_repeats.contains(&reference),
-                reference,
-                origin: Origin::File { created },
-                payment,
-            });
-            if orders.len() == ROWS_PER_CHUNK {
-                chunks.push(orders.drain(..).collect());
-            }
-            Ok(())
-        })?;
+        let required = ["reference", "receiver", "currency"];
+        read_table(
+            path,
+            &required,
+            &["amount", "decimal_amount", "memo"],
+            |row| {
+                ensure!(
+                    totals.row_count < MAX_ROW_COUNT,
+                    "the file has more than {MAX_ROW_COUNT} rows"
+                );
+                self.check_row_end(&row)?;
+                let reference = parse_new_reference(&row, &mut references)?;
+                let payment = parse_payment(&row)?;
+                totals.add_payment(&payment);
+                orders.push(Order {
+                    is_repeat_allowed: allowed_repeats.contains(&reference),
+                    reference,
+                    origin: Origin::File { created },
+                    payment,
+                });
+                if orders.len() == ROWS_PER_CHUNK {
+                    chunks.push(orders.drain(..).collect());
+                }
+                Ok(())
+            },
+        )?;
         ensure!(totals.row_count > 0, "{} has no rows", path.display());
         chunks.extend((!orders.is_empty()).then(|| orders.into()));
         totals.check_count(self.expected_count)?;
@@ -125,14 +131,27 @@ fn parse_payment(row: &Row) -> Result<Payment> {
         "memo has {} bytes, above the limit of {MAX_MEMO_BYTES}",
         memo.len()
     );
-    let amount = row.parse::<Amount>("amount")?.0;
-    check_split_amount(row)?;
+    let currency = row.parse("currency")?;
     Ok(Payment {
-        receiver: row.parse("receiver")?,
-        amount,
-        currency: row.parse("currency")?,
+        receiver: row.parse::<Address>("receiver")?.0,
+        amount: parse_amount(row, currency)?,
+        currency,
         memo: memo.into(),
     })
+}
+
+fn parse_amount(row: &Row, currency: Currency) -> Result<u64> {
+    ensure!(
+        row.has_column("amount") != row.has_column("decimal_amount"),
+        "the header must have exactly one of the columns amount, in minor units such as cents, and decimal_amount, in whole units"
+    );
+    if row.has_column("amount") {
+        check_split_amount(row, "amount")?;
+        return Ok(row.parse::<Amount>("amount")?.0);
+    }
+    check_split_amount(row, "decimal_amount")?;
+    let text = row.get_text("decimal_amount").trim();
+    parse_decimal_amount(text, currency).with_context(|| format!("invalid decimal_amount {text:?}"))
 }
 
 fn check_comment_marker(row: &Row) -> Result<()> {
@@ -150,18 +169,15 @@ fn check_comment_marker(row: &Row) -> Result<()> {
 
 /// An unquoted comma, as in 1,250 or 12,50, moves the rest of the amount into the next cell. The row
 /// then has a cell too many, unless its writer left out the memo at its end.
-fn check_split_amount(row: &Row) -> Result<()> {
-    let (amount, next) = (
-        row.get_text("amount"),
-        row.get_next_text("amount").trim_end(),
-    );
+fn check_split_amount(row: &Row, column: &str) -> Result<()> {
+    let (amount, next) = (row.get_text(column), row.get_next_text(column).trim_end());
     let may_be_split = (row.has_extra_cells() && next.trim_start().starts_with(char::is_numeric))
         || (row.is_last_column("memo") && may_continue_amount(next.trim_start()));
     if may_be_split {
         let joined = format!("{amount},{next}");
         ensure!(
             !row.source.contains(&joined),
-            "{joined:?} may be one amount with a comma. Write amounts in minor units without separators; if {next:?} is a value of its own, put it in double quotes, or put the currency column directly after the amount"
+            "{joined:?} may be one amount with a comma. Write it without the comma; if {next:?} is a value of its own, put it in double quotes, or put the currency column directly after the amount"
         );
     }
     Ok(())

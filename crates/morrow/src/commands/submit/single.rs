@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, Outcome};
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_payments::{Order, Payer, Payment, PaymentStatus, Reference};
+use morrow_payments::{Order, Payer, Payment, PaymentStatus, Reference, parse_decimal_amount};
 use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Network, Receipt, TransferId};
 use tokio::time::Instant;
 
@@ -22,13 +22,16 @@ pub struct TransferArguments {
     /// Instead of --reference: a version 7 UUID that you store yourself. No state file is used
     #[arg(long, group = "identity")]
     pub id: Option<TransferId>,
-    /// The receiver's public key
-    #[arg(long, value_name = "KEY", required_unless_present = "file")]
+    /// The receiver's address, or its public key, which has no checksum
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "file", value_parser = crate::client::key_file::parse_public_key)]
     receiver: Option<PublicKey>,
     /// The amount in minor units, such as cents
-    #[arg(long, required_unless_present = "file")]
+    #[arg(long, required_unless_present_any = ["file", "decimal_amount"])]
     amount: Option<Amount>,
-    /// Three letters, such as EUR
+    /// Instead of --amount: the amount in whole units, such as 12.50
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "amount")]
+    decimal_amount: Option<String>,
+    /// A code of ISO 4217, such as EUR
     #[arg(long, value_name = "CODE", required_unless_present = "file")]
     currency: Option<Currency>,
     /// Text of at most 4,096 bytes
@@ -61,10 +64,17 @@ impl TransferArguments {
                 directory.display()
             );
         }
+        let currency = self.currency.context("--currency is required")?;
+        let amount = match &self.decimal_amount {
+            Some(text) => parse_decimal_amount(text, currency).map_err(|error| {
+                UsageError(format!("invalid --decimal-amount {text:?}: {error}"))
+            })?,
+            None => self.amount.context("--amount is required")?.0,
+        };
         Ok(Payment {
             receiver: self.receiver.context("--receiver is required")?,
-            amount: self.amount.context("--amount is required")?.0,
-            currency: self.currency.context("--currency is required")?,
+            amount,
+            currency,
             memo: self.memo.clone().into_bytes(),
         })
     }
@@ -112,6 +122,7 @@ impl TransferArguments {
                 );
                 (result, false)
             }
+            PaymentStatus::Invalid(_) => (TransferResult::new(status_name, sender, None), false),
             PaymentStatus::Unknown { id, .. } => {
                 (TransferResult::new(status_name, sender, id), false)
             }

@@ -11,6 +11,7 @@ mod readiness;
 mod slow_clients;
 mod state_file;
 mod token_member;
+mod typing_errors;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};

@@ -66,8 +66,9 @@ fn restored_state_file_depends_on_no_clock_and_cannot_skip_unread_blocks() {
             key: str::from_utf8(&output.stdout)
                 .unwrap()
                 .trim()
-                .parse()
-                .unwrap(),
+                .parse::<morrow_types::Address>()
+                .unwrap()
+                .0,
             state_path: network.directory.path().join(format!("{index}.key.state")),
         }
     };

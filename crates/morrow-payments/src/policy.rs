@@ -1,0 +1,90 @@
+//! Limits on new payments, which catch typing errors before they become final.
+//!
+//! They never apply to a reference that is paid or pending, so a retry gets its receipt also after
+//! the limits have changed.
+
+use std::collections::{BTreeMap, HashSet};
+
+use morrow_crypto::PublicKey;
+use morrow_types::{Address, Currency, MAX_MEMO_BYTES};
+
+use crate::decimal::find_iso_currency;
+use crate::{Payment, format_amount};
+
+/// What a key may pay. The default is any amount of a current ISO 4217 currency, to any receiver.
+#[derive(Debug, Default)]
+pub struct PaymentPolicy {
+    receivers: Option<HashSet<PublicKey>>,
+    max_amounts: BTreeMap<Currency, u64>,
+}
+
+/// Why a payment is not permitted. Each message continues "reference R".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum PolicyViolation {
+    #[error("has the receiver {0}, which is not in the list of allowed receivers")]
+    UnlistedReceiver(Address),
+    #[error("has the currency {0}, which is not a current code of ISO 4217")]
+    UnknownCurrency(Currency),
+    #[error("has the currency {0}, for which no maximum amount is set")]
+    UnlistedCurrency(Currency),
+    #[error(
+        "has the amount {}, above the maximum of {}",
+        format_amount((*amount).into(), *currency),
+        format_amount((*max_amount).into(), *currency)
+    )]
+    AmountTooLarge {
+        amount: u64,
+        max_amount: u64,
+        currency: Currency,
+    },
+    #[error("has a memo of {0} bytes, above the limit of {MAX_MEMO_BYTES}")]
+    MemoTooLong(usize),
+}
+
+impl PaymentPolicy {
+    /// Unless `max_amounts` is empty, exactly its currencies are permitted, in ISO 4217 or not.
+    pub fn new(
+        receivers: Option<HashSet<PublicKey>>,
+        max_amounts: BTreeMap<Currency, u64>,
+    ) -> Self {
+        Self {
+            receivers,
+            max_amounts,
+        }
+    }
+
+    /// Checks a payment that has not been sent before.
+    pub fn check_payment(&self, payment: &Payment) -> Result<(), PolicyViolation> {
+        let &Payment {
+            receiver,
+            amount,
+            currency,
+            ..
+        } = payment;
+        if payment.memo.len() > MAX_MEMO_BYTES {
+            return Err(PolicyViolation::MemoTooLong(payment.memo.len()));
+        }
+        if self
+            .receivers
+            .as_ref()
+            .is_some_and(|it| !it.contains(&receiver))
+        {
+            return Err(PolicyViolation::UnlistedReceiver(Address(receiver)));
+        }
+        let is_current =
+            || find_iso_currency(currency).is_some_and(|it| it.is_superseded().is_none());
+        match self.max_amounts.get(&currency) {
+            Some(&max_amount) if amount > max_amount => Err(PolicyViolation::AmountTooLarge {
+                amount,
+                max_amount,
+                currency,
+            }),
+            None if !self.max_amounts.is_empty() => {
+                Err(PolicyViolation::UnlistedCurrency(currency))
+            }
+            None if !is_current() => Err(PolicyViolation::UnknownCurrency(currency)),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,32 @@
+"""Addresses and amounts."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from morrow_client import FormatError, Network, Receipt, format_address, parse_address
+
+ADDRESS = "morrow1qqqsyqcyq5rqwzqfpg9scrgwpugpzysnzs23v9ccrydpk8qarc0syd7083"
+FIXTURES = Path(__file__).parents[2] / "crates/morrow-payments/tests/fixtures/version-5"
+
+
+def test_address_exposes_each_wrong_or_missing_character() -> None:
+    assert format_address(bytes(range(32))) == ADDRESS
+    assert parse_address(ADDRESS) == parse_address(ADDRESS.upper()) == bytes(range(32))
+    for index, character in enumerate(ADDRESS):
+        for other in {"", "q", "2", "b", "é", character.upper()} - {character}:
+            with pytest.raises(FormatError, match="checksum"):
+                parse_address(ADDRESS[:index] + other + ADDRESS[index + 1 :])
+
+
+def test_large_amount_is_read_as_a_number_and_survives_a_parser_with_doubles() -> None:
+    network = Network.load(FIXTURES / "genesis.json")
+    receipt = Receipt.load(network, FIXTURES / "large-amount.json")
+    copy = json.loads(receipt.to_json(network), parse_int=lambda text: int(float(text)))
+    assert copy["transfer"]["amount"] == str(2**53 + 1)
+    assert Receipt.parse(network, json.dumps(copy)) == receipt
+    for text in ("09007199254740993", "+9007199254740993", "9_007_199_254_740_993", str(2**64)):
+        copy["transfer"]["amount"] = text
+        with pytest.raises(FormatError, match="amount"):
+            Receipt.parse(network, json.dumps(copy))
