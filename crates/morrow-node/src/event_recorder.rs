@@ -116,9 +116,9 @@ impl EventRecorder {
                 self.metrics.arithmetic_faults.inc();
             }
             Event::Diverged { height } => bail!(
-                "a quorum certified another block at height {height} than this validator \
-                 sequenced; keep the data directory for analysis. If the validator has missed a \
-                 recovery from lost state, start it with an empty data directory"
+                "the log has forked at or below height {height}: a quorum has certified blocks that do not \
+                 extend this validator's. That happens if more than f validators are rolled back or \
+                 hostile. Keep the data directory as evidence, and see docs/recovery.md"
             ),
         }
         Ok(())

@@ -22,8 +22,6 @@ pub enum RecoveryError {
     TooFewReports { count: usize, quorum: usize },
     #[error("no valid report ends at height {0}")]
     UnreportedHeight(Height),
-    #[error("no valid report has the handover into epoch {0}")]
-    UnreportedHandover(u64),
     #[error(
         "the reports prove blocks up to height {durable_height}, but have too many votes up to height {voted_height} to exclude receipts there"
     )]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use morrow_types::{
     Change, Configuration, GENERATION_FORMAT_VERSION, Generation, Genesis, Handover, Height,
-    KeptSegment, LogVerifier, get_quorum,
+    KeptSegment, LogHeader, LogVerifier, get_quorum,
 };
 
 use crate::{RecoveryError, Report};
@@ -37,7 +37,7 @@ pub fn propose_generation(
     let reports = Vec::from_iter(by_member.into_values());
     let kept = choose_kept_report(&reports, options.kept_height)?;
     let kept_header = kept.and_then(Report::get_last_header);
-    let kept_handover = find_handover(&reports, kept_header.map_or(0, |it| it.view.get_epoch()))?;
+    let kept_handover = kept_header.and_then(|header| find_handover(&reports, header));
 
     let parent = genesis.get_latest_generation();
     let headers = reports.iter().filter_map(|it| it.get_last_header());
@@ -90,6 +90,9 @@ fn choose_kept_report<'a>(
 ) -> Result<Option<&'a Report>, RecoveryError> {
     let candidates = (reports.iter())
         .filter_map(|report| Some((*report, report.get_last_header()?)))
+        .filter(|(_, header)| {
+            header.view.get_epoch() == 0 || find_handover(reports, header).is_some()
+        })
         .filter(|(_, header)| kept_height.is_none_or(|height| height == header.height));
     let latest = candidates.max_by_key(|(_, header)| header.timestamp_ms);
     match (latest, kept_height) {
@@ -98,12 +101,10 @@ fn choose_kept_report<'a>(
     }
 }
 
-fn find_handover(reports: &[&Report], epoch: u64) -> Result<Option<Arc<Handover>>, RecoveryError> {
+/// Returns the handover into the epoch of `header`.
+fn find_handover(reports: &[&Report], header: &LogHeader) -> Option<Arc<Handover>> {
     let mut handovers = reports.iter().filter_map(|it| it.handover.clone());
-    match handovers.find(|it| it.get_epoch() == epoch) {
-        None if epoch > 0 => Err(RecoveryError::UnreportedHandover(epoch)),
-        handover => Ok(handover),
-    }
+    handovers.find(|it| it.get_epoch() == header.view.get_epoch())
 }
 
 /// No certificate covers the segments, so the reports that end with the block of `kept` vote on them.

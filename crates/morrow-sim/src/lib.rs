@@ -18,6 +18,7 @@ mod html;
 mod keys;
 mod preemption;
 mod random;
+mod recovery;
 mod replay;
 mod report;
 mod resources;
@@ -38,6 +39,10 @@ mod workload;
 
 pub use html::{render_comparison_html, render_html};
 pub use morrow_core::Timing;
+pub use recovery::{
+    Disaster, DiskFate, HostileStrategy, RecoveryCheck, RecoveryReport, RecoveryScenario,
+    RecoveryViolation, RecoveryWeakening, run_recovery,
+};
 pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
 pub use report::{
     BankLatency, Counters, Distribution, IntervalReport, Percentiles, Report, RoundLatencies,

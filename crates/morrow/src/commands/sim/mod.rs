@@ -1,6 +1,7 @@
 //! `morrow sim`.
 
 mod list;
+mod recover;
 mod replay;
 mod report;
 mod run;
@@ -26,6 +27,7 @@ enum Command {
     Replay(replay::Arguments),
     Shrink(shrink::Arguments),
     Report(report::Arguments),
+    Recover(recover::Arguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -36,6 +38,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Search(arguments) => search::run(&arguments),
         Command::Replay(arguments) => replay::run(&arguments),
         Command::Shrink(arguments) => shrink::run(&arguments),
+        Command::Recover(arguments) => recover::run(&arguments),
         Command::Report(arguments) => report::run(&arguments),
     }
 }

@@ -1,0 +1,213 @@
+//! Records what honest members send and store, and checks the promises of a recovery against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use morrow_core::{Event, MemberOutput, Output, elect_committee};
+use morrow_crypto::Digest;
+use morrow_storage::BlockReader;
+use morrow_types::{
+    CertifiedHeader, Generation, Height, LogVerifier, MemberId, Message, Network, Subject, View,
+};
+use serde::Serialize;
+
+/// A promise of a recovery, named after its violation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RecoveryCheck {
+    /// One generation has two blocks at a height, or an honest log is no valid chain.
+    Fork,
+    /// A quorum had current data, and the generation lacks a block that hostile members can certify.
+    LostBlock,
+    /// The new genesis file accepts an abandoned block.
+    AbandonedBlockVerifies,
+    /// The generation starts before an abandoned block's time, so expired ids revive.
+    TimeReversed,
+    /// An honest member votes in a view in which it had voted before it lost its disk.
+    ForgottenVote,
+    /// The first leader does not follow from the certificate of the generation's first block.
+    ChosenLeader,
+    /// A log has a transfer twice.
+    DuplicateTransfer,
+    /// The honest operators approve no generation, or it makes no blocks.
+    Stall,
+}
+
+/// The first failure of one check.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct RecoveryViolation {
+    pub check: RecoveryCheck,
+    pub message: String,
+}
+
+/// A generation is identified by the number of its predecessors.
+pub(super) struct History {
+    pub violations: Vec<RecoveryViolation>,
+    pub abandoned_block_count: u64,
+    network: Network,
+    /// By generation and height.
+    blocks: BTreeMap<(usize, Height), CertifiedHeader>,
+    /// By generation, height and header digest.
+    stored_voters: BTreeMap<(usize, Height, Digest), BTreeSet<MemberId>>,
+    /// By member and generation: the highest view with a vote, now and before the last loss.
+    voted_views: BTreeMap<(MemberId, usize), (View, View)>,
+    /// By generation.
+    first_leaders: BTreeMap<usize, MemberId>,
+}
+
+impl History {
+    pub fn new(network: &Network) -> Self {
+        Self {
+            violations: Vec::new(),
+            abandoned_block_count: 0,
+            network: *network,
+            blocks: BTreeMap::new(),
+            stored_voters: BTreeMap::new(),
+            voted_views: BTreeMap::new(),
+            first_leaders: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_violation(&mut self, check: RecoveryCheck, message: String) {
+        if self.violations.iter().all(|it| it.check != check) {
+            self.violations.push(RecoveryViolation { check, message });
+        }
+    }
+
+    pub fn observe_loss(&mut self, member: MemberId, generation: usize) {
+        let (highest, forgotten) = self.voted_views.entry((member, generation)).or_default();
+        *forgotten = *highest;
+    }
+
+    pub fn observe_output(&mut self, member: MemberId, generation: usize, output: &MemberOutput) {
+        match output {
+            Output::Broadcast(envelope) => {
+                if let Message::Vote(vote) = &envelope.message {
+                    self.observe_vote(member, generation, vote.subject);
+                }
+            }
+            Output::Durable { block, .. } => {
+                let height = block.certified.header.height;
+                if *self
+                    .blocks
+                    .entry((generation, height))
+                    .or_insert(block.certified)
+                    != block.certified
+                {
+                    let message =
+                        format!("generation {generation} has two blocks at height {height}");
+                    self.add_violation(RecoveryCheck::Fork, message);
+                }
+            }
+            Output::Event(Event::Diverged { height }) => {
+                let message = format!("member {member} reports a fork at height {height}");
+                self.add_violation(RecoveryCheck::Fork, message);
+            }
+            Output::Event(Event::EnteredView { view, leader, .. }) if view.get_offset() == 1 => {
+                self.first_leaders.insert(generation, *leader);
+            }
+            _ => {}
+        }
+    }
+
+    fn observe_vote(&mut self, member: MemberId, generation: usize, subject: Subject) {
+        if let Subject::Stored { height, header } = subject {
+            (self
+                .stored_voters
+                .entry((generation, height, header))
+                .or_default())
+            .insert(member);
+        }
+        let (highest, forgotten) = self.voted_views.entry((member, generation)).or_default();
+        if let Some(view) = subject.get_view() {
+            *highest = view.max(*highest);
+            if view <= *forgotten {
+                let message = format!("member {member} votes in view {view} again after a loss");
+                self.add_violation(RecoveryCheck::ForgottenVote, message);
+            }
+        }
+    }
+
+    /// Checks what `generation` does to the blocks of `parent`. `verifier` is that of the new genesis file.
+    pub fn check_generation(
+        &mut self,
+        parent: usize,
+        generation: &Generation,
+        verifier: &LogVerifier,
+        is_lossless: bool,
+    ) {
+        let first_height = generation.get_kept_height().plus(1);
+        let blocks = self
+            .blocks
+            .range((parent, first_height)..(parent + 1, Height(0)));
+        for block in Vec::from_iter(blocks.map(|(_, block)| *block)) {
+            let message = format!("the abandoned block at height {}", block.header.height);
+            self.abandoned_block_count += 1;
+            if verifier.verify_certified(&block).is_ok() {
+                self.add_violation(RecoveryCheck::AbandonedBlockVerifies, message);
+            } else if block.header.timestamp_ms >= generation.min_timestamp_ms {
+                self.add_violation(RecoveryCheck::TimeReversed, message);
+            }
+        }
+        let hostile_count = self.network.validator_count - self.network.quorum;
+        let lost = self
+            .stored_voters
+            .iter()
+            .find(|((voted_in, height, _), voters)| {
+                *voted_in == parent
+                    && *height >= first_height
+                    && voters.len() + hostile_count >= self.network.quorum
+            });
+        if let Some(((_, height, _), _)) = lost.filter(|_| is_lossless) {
+            self.add_violation(
+                RecoveryCheck::LostBlock,
+                format!("height {height} may have receipts"),
+            );
+        }
+    }
+
+    /// Checks the stored log of an honest member in `generation`, whose document is `document`.
+    pub fn check_log(
+        &mut self,
+        generation: usize,
+        document: &Generation,
+        reader: &BlockReader,
+        verifier: &LogVerifier,
+    ) {
+        let (mut previous, mut keys) = (self.network.id, BTreeSet::new());
+        for height in (1..=reader.get_height().0).map(Height) {
+            let chunk = reader.read_chunk(height, 0).ok().flatten().filter(|it| {
+                it.certified.header.previous == previous
+                    && verifier.verify_certified(&it.certified).is_ok()
+            });
+            let Some(chunk) = chunk else {
+                let message = format!("a stored log has no valid block at height {height}");
+                return self.add_violation(RecoveryCheck::Fork, message);
+            };
+            previous = chunk.certified.header.compute_digest();
+            if !chunk
+                .transfers
+                .iter()
+                .all(|it| keys.insert(it.compute_key()))
+            {
+                self.add_violation(
+                    RecoveryCheck::DuplicateTransfer,
+                    format!("at height {height}"),
+                );
+            }
+            if height == document.get_kept_height().plus(1)
+                && let Some(leader) = self.first_leaders.get(&generation)
+                && elect_committee(
+                    &chunk.certified.certificate,
+                    self.network.validator_count,
+                    1,
+                ) != [leader.to_address()]
+            {
+                self.add_violation(
+                    RecoveryCheck::ChosenLeader,
+                    format!("member {leader} leads first"),
+                );
+            }
+        }
+    }
+}

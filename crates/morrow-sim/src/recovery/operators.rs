@@ -1,0 +1,321 @@
+//! The members' operators, who follow `docs/recovery.md` despite power cuts and partitions.
+
+use morrow_crypto::Digest;
+use morrow_recovery::{
+    Consent, ProposalOptions, RecoveryError, Report, StoppedValidator, enter_generation,
+    propose_generation,
+};
+use morrow_storage::{DiskFault, UnopenedDirectory, VoteLog};
+use morrow_types::{
+    AdminSignature, Checkpoint, Envelope, Generation, Genesis, Height, LogRecord, LogVerifier,
+    MemberId, Message, SignedGeneration, View,
+};
+
+use super::cluster::Cluster;
+use super::process::Node;
+use super::weakening::create_verifier;
+use super::{Disaster, HostileStrategy, RecoveryCheck, RecoveryWeakening};
+use crate::random::draw_chance;
+
+/// One round may go to a false report, and two to the certificates that honest members lack.
+const MAX_ROUND_COUNT: usize = 4;
+const CATCH_UP_TIMEOUT_MS: u64 = 10_000;
+const START_TIMEOUT_MS: u64 = 60_000;
+/// More than the disk operations of most steps.
+const MAX_STEP_OPERATIONS: u64 = 100;
+
+impl Cluster {
+    /// Starts the next generation, and checks it.
+    pub(super) fn recover_network(&mut self, disaster: &Disaster) {
+        let is_cooperative = disaster.strategy == HostileStrategy::Cooperate;
+        let member_count = if is_cooperative {
+            self.nodes.len()
+        } else {
+            self.honest_count
+        };
+        let Some(signed) = self.agree_on_generation(member_count, disaster.strategy) else {
+            let message = format!("no generation is approved after {MAX_ROUND_COUNT} rounds");
+            return self.history.add_violation(RecoveryCheck::Stall, message);
+        };
+        let (parent, document) = (self.nodes[0].genesis.clone(), signed.generation.clone());
+        let genesis = parent.with_generation(signed, &create_verifier(&parent, None));
+        let genesis = genesis.expect("a quorum has approved the generation");
+        let (number, verifier) = (
+            genesis.generations.len(),
+            create_verifier(&genesis, self.scenario.weaken),
+        );
+        (self.history).check_generation(number - 1, &document, &verifier, disaster.is_lossless());
+        if !self.history.violations.is_empty() {
+            return;
+        }
+
+        let prepared_disk = self.nodes[0].disk.take_snapshot();
+        (0..member_count).for_each(|index| self.install_generation(index, &genesis));
+        let mut height = document.get_kept_height().plus(3);
+        if is_cooperative && self.wait_for_height(height, START_TIMEOUT_MS) {
+            self.repeat_installation(&prepared_disk, &genesis);
+        }
+        // The second wait includes the hostile members, which only replace their genesis files.
+        for _ in 0..2 {
+            height = height.max(self.open_reader(1).get_height()).plus(10);
+            if !self.wait_for_height(height, START_TIMEOUT_MS) {
+                let message = format!("generation {number} does not reach height {height}");
+                return self.history.add_violation(RecoveryCheck::Stall, message);
+            }
+            for index in (member_count..self.nodes.len()).filter(|_| !is_cooperative) {
+                self.cut_power(index);
+                self.nodes[index].genesis = genesis.clone();
+            }
+            self.released_height = None;
+            self.start_all();
+        }
+        for index in 0..self.honest_count {
+            let reader = self.open_reader(index);
+            self.history
+                .check_log(number, &document, &reader, &verifier);
+        }
+    }
+
+    /// Member 0 returns to a backup that holds its nonce, and no peer remembers its later votes.
+    fn repeat_installation(
+        &mut self,
+        prepared_disk: &morrow_storage::MemoryDisk,
+        genesis: &Genesis,
+    ) {
+        self.run_up_to(400);
+        self.cut_all();
+        let node = &self.nodes[0];
+        node.disk.roll_back(prepared_disk);
+        VoteLog::mark_lost(node.disk.clone()).expect("the disk has no fault");
+        self.history
+            .observe_loss(node.member, genesis.generations.len());
+        self.install_generation(0, genesis);
+        self.start_all();
+    }
+
+    fn agree_on_generation(
+        &mut self,
+        member_count: usize,
+        mut strategy: HostileStrategy,
+    ) -> Option<SignedGeneration> {
+        for _ in 0..MAX_ROUND_COUNT {
+            let mut reports = self.prepare_members(member_count, Height(0));
+            reports.extend(self.forge_reports(strategy, &reports[0]));
+            let height = match self.propose_generation(&reports) {
+                Ok(generation) => {
+                    if strategy == HostileStrategy::ReleaseSlowly {
+                        self.release_block();
+                    }
+                    match self.collect_approvals(member_count, generation) {
+                        Ok(signed) => return Some(signed),
+                        // A false report can hide that a quorum needs the members that refuse.
+                        Err(kept_height) => (reports[..member_count]
+                            .iter()
+                            .map(|it| it.summary.voted_height))
+                        .fold(kept_height, Height::max),
+                    }
+                }
+                Err(RecoveryError::UncertifiedBlocks { voted_height, .. }) => voted_height,
+                Err(error) => {
+                    self.history
+                        .add_violation(RecoveryCheck::Stall, error.to_string());
+                    return None;
+                }
+            };
+            self.prepare_members(member_count, height);
+            // The operators delete the reports whose blocks their authors do not supply.
+            if !self.wait_for_height(height, CATCH_UP_TIMEOUT_MS) {
+                strategy = HostileStrategy::Silent;
+            }
+        }
+        None
+    }
+
+    fn prepare_members(&mut self, member_count: usize, catch_up_height: Height) -> Vec<Report> {
+        Vec::from_iter((0..member_count).map(|index| {
+            let nonce = Digest(self.draw_bytes());
+            let report = self.run_command(index, |node, verifier, now_ms| {
+                open_validator(node, verifier)?.prepare(nonce, now_ms, catch_up_height)
+            });
+            report.expect("the disk has no fault")
+        }))
+    }
+
+    /// `template` supplies the generation.
+    fn forge_reports(&self, strategy: HostileStrategy, template: &Report) -> Vec<Report> {
+        let (reader, mut report) = (self.open_reader(self.honest_count), template.clone());
+        match strategy {
+            HostileStrategy::InflateVotes => report.summary.voted_height = Height(u64::MAX),
+            HostileStrategy::WithholdBlocks => {
+                let chunk = reader
+                    .read_chunk(reader.get_height(), 0)
+                    .unwrap_or_default();
+                report.last_block = chunk.map(|chunk| Checkpoint {
+                    certified: chunk.certified,
+                    lane_indexes: chunk.lane_indexes,
+                });
+                report.summary.voted_height = Height(0);
+            }
+            _ => return Vec::new(),
+        }
+        Vec::from_iter(self.nodes[self.honest_count..].iter().map(|node| {
+            report.summary.member = node.member;
+            report.clone()
+        }))
+    }
+
+    fn release_block(&mut self) {
+        let height = self
+            .open_reader(0)
+            .get_height()
+            .max(self.released_height.unwrap_or_default())
+            .plus(1);
+        if let Ok(Some(block)) = self.open_reader(self.honest_count).read_header(height) {
+            self.released_height = Some(height);
+            self.sides.fill(false);
+            self.start_all();
+            let message = Message::Certificate(block.to_certificate().into());
+            let envelope = Envelope::new(block.header.view.get_epoch(), message);
+            (0..self.honest_count)
+                .for_each(|to| self.send_message(self.honest_count, to, &envelope));
+            self.run_for(2000);
+        }
+    }
+
+    fn propose_generation(&self, reports: &[Report]) -> Result<Generation, RecoveryError> {
+        let (genesis, weakening) = (&self.nodes[0].genesis, self.scenario.weaken);
+        let options = ProposalOptions {
+            kept_height: (reports[..self.honest_count]
+                .iter()
+                .map(|it| it.summary.durable_height)
+                .max())
+            .filter(|_| weakening == Some(RecoveryWeakening::IgnoreStoredVotes)),
+            configuration: None,
+        };
+        let (verifier, now_ms) = (
+            create_verifier(genesis, weakening),
+            self.read_clocks().unix_ms,
+        );
+        let mut generation = propose_generation(genesis, &verifier, reports, &options, now_ms)?;
+        if let (Some(kept), Some(RecoveryWeakening::ResetBlockTime)) =
+            (generation.get_kept_header(), weakening)
+        {
+            generation.min_timestamp_ms = kept.timestamp_ms + 1;
+        }
+        Ok(generation)
+    }
+
+    /// Returns the kept height if no quorum approves, even after a catch-up.
+    fn collect_approvals(
+        &mut self,
+        member_count: usize,
+        generation: Generation,
+    ) -> Result<SignedGeneration, Height> {
+        let mut approvals = Vec::new();
+        for _ in 0..2 {
+            for index in 0..member_count {
+                let result = self.run_command(index, |node, verifier, now_ms| {
+                    open_validator(node, verifier)?.check_proposal(
+                        &generation,
+                        Consent::default(),
+                        now_ms,
+                    )
+                });
+                if let (Ok(()), _)
+                | (
+                    Err(RecoveryError::LaterBlocks { .. }),
+                    Some(RecoveryWeakening::IgnoreStoredVotes),
+                ) = (result, self.scenario.weaken)
+                {
+                    approvals.push(AdminSignature {
+                        member: MemberId(index as u16),
+                        signature: self.nodes[index].keys.identities[index]
+                            .sign(&generation.get_approval_message()),
+                    });
+                }
+            }
+            let signed = SignedGeneration {
+                generation: generation.clone(),
+                approvals: approvals.clone(),
+            };
+            if signed.verify().is_ok() {
+                return Ok(signed);
+            }
+            self.wait_for_height(generation.get_kept_height(), CATCH_UP_TIMEOUT_MS);
+        }
+        Err(generation.get_kept_height())
+    }
+
+    /// A member that the quorum has outvoted gives up its later blocks.
+    fn install_generation(&mut self, index: usize, genesis: &Genesis) {
+        let weakening = self.scenario.weaken;
+        let verifier = create_verifier(genesis, weakening);
+        let result = self.run_command(index, |node, _, _| {
+            let (disk, address) = (node.disk.clone(), node.member.to_address());
+            let accept = |abandoned_height| {
+                let consent = Consent {
+                    abandoned_height,
+                    share_configuration: None,
+                };
+                StoppedValidator::accept_generation(
+                    disk.clone(),
+                    genesis,
+                    &verifier,
+                    node.member,
+                    consent,
+                )
+            };
+            match accept(None) {
+                Err(RecoveryError::LaterBlocks { voted_height, .. }) => accept(Some(voted_height))?,
+                result => result?,
+            }
+            node.genesis = genesis.clone();
+            enter_generation(disk.clone(), genesis, &verifier, address)?;
+            if weakening == Some(RecoveryWeakening::VoteLogAtInstall) {
+                let network = genesis.to_network();
+                let records = vec![
+                    LogRecord::Generation(network.generation),
+                    LogRecord::VoteFloor(Some(View(0))),
+                ];
+                UnopenedDirectory::new(disk, &network, address).replace_vote_log(records)?;
+            }
+            Ok(())
+        });
+        result.expect("the generation is approved");
+    }
+
+    /// Stops the validator at `index`, runs `command`, and starts it again in a random partition. A
+    /// power cut may interrupt the command, which the operator then repeats.
+    fn run_command<T>(
+        &mut self,
+        index: usize,
+        command: impl Fn(&mut Node, &LogVerifier, u64) -> Result<T, RecoveryError>,
+    ) -> Result<T, RecoveryError> {
+        let verifier = create_verifier(&self.nodes[index].genesis, self.scenario.weaken);
+        let now_ms = self.read_clocks().unix_ms;
+        self.cut_power(index);
+        if draw_chance(&mut self.random, 30) {
+            let node = &mut self.nodes[index];
+            (node.disk).fail_operation(self.random.u64(..MAX_STEP_OPERATIONS), DiskFault::PowerCut);
+            let result = command(node, &verifier, now_ms);
+            let is_interrupted = matches!(
+                result,
+                Err(RecoveryError::Storage(_) | RecoveryError::Archive(_))
+            );
+            self.interrupted_step_count += u64::from(is_interrupted);
+            self.cut_power(index);
+        }
+        let result = command(&mut self.nodes[index], &verifier, now_ms);
+        self.start_node(index);
+        self.sides[index] = draw_chance(&mut self.random, 20);
+        self.run_up_to(200);
+        result
+    }
+}
+
+fn open_validator<'a>(
+    node: &'a Node,
+    verifier: &'a LogVerifier,
+) -> Result<StoppedValidator<'a>, RecoveryError> {
+    StoppedValidator::open(node.disk.clone(), &node.genesis, verifier, node.member)
+}
