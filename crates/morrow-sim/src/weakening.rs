@@ -82,6 +82,8 @@ pub enum Weakening {
     FullSkipList,
     /// A committee member may pass over a rank that has no closure
     UnjustifiedEndorsement,
+    /// A validator votes for a candidate without waiting for a quorum to confirm it
+    UnconfirmedCandidate,
     /// The view timeout keeps running while a view is guarded
     StaleViewTimeout,
     /// The vote log is reported as synced, and written back a second later
@@ -146,6 +148,7 @@ impl Weakening {
                 }
             }
             Self::FullSkipList => validator.replace_skip_list(Box::new(FullSkipList)),
+            Self::UnconfirmedCandidate => rules.get_confirmation_threshold = |_| 1,
             Self::StaleViewTimeout => rules.restarts_timeout = false,
             _ => {}
         }

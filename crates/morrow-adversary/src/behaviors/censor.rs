@@ -80,7 +80,6 @@ impl Censor {
                     .retain(|tip| Some(&tip.lane) != busiest.map(|(lane, _)| lane));
                 action = "censored-bank";
             }
-            // Those who endorse it wait for the rank's longer timeout.
             Tactic::Stall if member.is_guarded => {
                 (action, recipients) = ("stalled-rank", member.draw_minimal_quorum(member.view));
             }

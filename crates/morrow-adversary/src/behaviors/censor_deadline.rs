@@ -69,7 +69,6 @@ impl CensorDeadline {
 
     fn hold_proposal(&mut self, member: &mut Member, rank: u8, proposal: Arc<Proposal>) {
         if member.is_guarded {
-            // Those who endorse it wait for the rank's longer timeout.
             let recipients = member.draw_minimal_quorum(member.view);
             let recipients = self.withholding.exclude_muted(recipients);
             member.send(recipients, Message::Propose { rank, proposal });

@@ -33,8 +33,8 @@ pub(super) enum Tactic {
     /// `DeadlineCut`, and the cut has a new batch of each hostile lane that only its voters hold. The
     /// other validators must fetch the proposal, and then those batches, before a receipt can exist.
     HideBlocks,
-    /// Proposes in guarded views only. It releases the candidate after the vote
-    /// window, so the first honest member must propose that block again.
+    /// Proposes in guarded views only. It releases the candidate at the rank timeout. It is then
+    /// neither confirmed nor closed, so the first honest member must propose that block again.
     StaleCandidate,
     /// Releases an old finalization when an honest committee member proposes. That ends the guard
     /// and gives the hostile leader a new timeout, and the next view is guarded again.
@@ -106,7 +106,7 @@ impl LateCertificates {
                 if let Some(&proposed_at) = self.proposal_times.get(&(view, rank)) {
                     let timeout = scale_timeout(
                         &member.network,
-                        DeltaPercent(member.deadlines.guard_close_timeout),
+                        DeltaPercent(member.deadlines.rank_timeout),
                         GUARD_AGE,
                         rank,
                     )
@@ -203,7 +203,6 @@ impl Attack for LateCertificates {
                 }
                 self.observe_proposal(member, member.index, proposal.view, *rank);
             }
-            // Those who endorse it wait for the rank's longer timeout.
             Message::Repropose { .. } => {}
             _ => return self.withholding.filter_send(member, to, message),
         }

@@ -42,6 +42,11 @@ impl Attack for Overtake {
     }
 
     fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
+        if let Message::Vote(vote) = message
+            && let Subject::Endorse { view, rank, .. } = vote.subject
+        {
+            member.send_to(from, Message::CandidateHeld { view, rank });
+        }
         if let Some(certificate) = self.combiner.mirror_vote(member, from, message) {
             let recipients = if member.is_colluder_elected(&certificate) == Some(false) {
                 member.coalition.everyone

@@ -1,9 +1,9 @@
-//! `split-candidates`: a validator that returns from an outage votes for another block than the rest.
+//! `split-candidates`: a validator that returns from an outage gets a candidate that the rest have closed.
 //!
 //! While an honest validator is absent, only the coalition can complete a certificate. It nullifies
 //! views until one is guarded, keeps the candidate of rank 0 and releases its closure. The present
 //! validators vote for the block of a later rank, and the absent one gets the kept candidate when it
-//! returns. Neither block can then be notarized, although the network is stable again.
+//! returns. If it voted for that one without a quorum of confirmations, neither block could be notarized.
 
 use std::sync::Arc;
 
@@ -83,6 +83,7 @@ impl Attack for SplitCandidates {
                 }
             }
             _ if member.is_colluder(from) => {}
+            Message::CandidateHeld { .. } => member.send_to(from, message.clone()),
             Message::RestartQuery { .. } => self.send_first_candidate(member, from, RESTART_TIME),
             _ => self.send_first_candidate(member, from, 0),
         }
@@ -90,7 +91,6 @@ impl Attack for SplitCandidates {
 
     fn intercept_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
         match message {
-            // Those who endorse it wait for the rank's longer timeout.
             Message::Repropose { .. } => {
                 member.send(member.draw_minimal_quorum(member.view), message)
             }

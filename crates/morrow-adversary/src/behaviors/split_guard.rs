@@ -2,9 +2,10 @@
 //!
 //! 1. Every validator but one, the victim, gets the certificate that opens a rank as early as the
 //!    coalition can form it. The victim enters up to Δ later.
-//! 2. The victim alone gets a hostile member's candidate, at the end of its vote window, or
-//!    just before it would close the rank.
-//! 3. The others get the rank's closure, if one forms, and would then vote for another block.
+//! 2. The victim alone gets a hostile member's candidate, at any multiple of Δ until it would close
+//!    the rank. It alone gets the coalition's confirmations, and so may be the only one to vote.
+//! 3. The others get the rank's closure, if one forms, or a proposal that ignores the candidate. They
+//!    would then vote for another block.
 //!
 //! A withheld finalization is released in the middle of an honest leader's view, which ends the
 //! guard or moves the pace while timers are running.
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{DeltaPercent, Event, GUARD_AGE, scale_timeout};
+use morrow_core::{Event, GUARD_AGE};
 use morrow_types::{Certificate, Message, Subject, ValidatorIndex, ValidatorSet, View};
 
 use crate::Parameter;
@@ -120,6 +121,15 @@ impl GuardAttack {
             Message::Propose { rank, proposal } if member.is_colluder(from) => {
                 self.mark_hostile((proposal.view, *rank));
             }
+            Message::CandidateHeld { view, rank }
+                if self
+                    .ranks
+                    .get(&(*view, *rank))
+                    .is_some_and(|state| state.is_hostile)
+                    && self.draw_victim(member, *view) == Some(from) =>
+            {
+                member.send_to(from, message.clone());
+            }
             // A validator forwards a certificate at the moment that it applies it.
             Message::Certificate(certificate) if member.index == member.coalition.coordinator => {
                 if let Some(rank) = get_opened_rank(&certificate.subject)
@@ -144,12 +154,7 @@ impl GuardAttack {
         if let Some(entered_at) = state.victim_entered_at
             && let Some(candidate) = state.candidate.take()
         {
-            let age = rank.0.0.saturating_sub(self.finalized_view.0);
-            let deadline = match member.random.u8(..3) {
-                0 => member.deadlines.guard_close_timeout,
-                _ => member.deadlines.guard_vote_window,
-            };
-            let window = scale_timeout(&member.network, DeltaPercent(deadline), age, rank.1).0;
+            let window = member.deadlines.rank_timeout * member.random.u32(0..=3) / 3;
             let margin = member.random.u32(3..8);
             let time = entered_at + member.get_delay(window.saturating_sub(margin));
             member.count_action("candidate-at-deadline");

@@ -1,6 +1,7 @@
-//! The two decisions of a guarded view that do not follow from a timeout.
+//! The decisions of a guarded view that do not follow from a timeout.
 
 use morrow_crypto::Digest;
+use morrow_types::Network;
 
 /// The certificates that a validator holds for one rank. On an unstable network it can hold both.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +29,8 @@ pub enum Justification {
 pub struct GuardRules {
     /// Takes the outcomes of all earlier ranks, and the digest of a proposed block.
     pub find_justification: fn(&[RankOutcome], &Digest) -> Option<Justification>,
+    /// Returns how many validators must confirm a candidate before its block gets a notarize vote.
+    pub get_confirmation_threshold: fn(&Network) -> usize,
     /// Whether the view timeout starts anew when a finalization has ended the guard.
     pub restarts_timeout: bool,
 }
@@ -36,6 +39,7 @@ impl Default for GuardRules {
     fn default() -> Self {
         Self {
             find_justification,
+            get_confirmation_threshold: |network| network.quorum,
             // Validators did not vote for the leader's block while the view was guarded.
             restarts_timeout: true,
         }

@@ -1,4 +1,4 @@
-//! Which peers have voted notarize or nullify in the views around the current one.
+//! Which peers have voted notarize, nullify or close in the views around the current one.
 //!
 //! The link authenticates the sender, so these counts need not wait for the check of a vote's shares.
 //! They move this validator's votes and requests, and never stand in for a certificate.
@@ -8,17 +8,21 @@ use std::collections::BTreeMap;
 use morrow_crypto::Digest;
 use morrow_types::{Network, Subject, ValidatorIndex, ValidatorSet, View};
 
+use crate::pacemaker::get_rank_count;
+
 /// Votes are remembered for this many views ahead. A validator that is further behind advances on
 /// forwarded certificates.
 const MAX_VIEW_LEAD: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct ViewVotes {
-    /// The senders of either kind of vote.
+    /// The senders of a notarize or a nullify vote.
     pub voters: ValidatorSet,
     pub nullify_voters: ValidatorSet,
     /// A peer is listed only if its first vote was for that proposal, which bounds the entries.
     pub notarize_voters: BTreeMap<Digest, ValidatorSet>,
+    /// The senders of close votes, by rank.
+    pub close_voters: BTreeMap<u8, ValidatorSet>,
     /// The senders of `CandidateHeld`, including this validator, by rank.
     pub candidate_holders: BTreeMap<u8, ValidatorSet>,
 }
@@ -54,19 +58,21 @@ impl PeerVotes {
         from: ValidatorIndex,
         subject: &Subject,
     ) -> bool {
-        let (Subject::Notarize { view, .. } | Subject::Nullify { view }) = *subject else {
+        let Some(votes) = subject.get_view().and_then(|view| self.get_votes_mut(view)) else {
             return false;
         };
-        let Some(votes) = self.get_votes_mut(view) else {
-            return false;
-        };
-        let is_first_vote = votes.voters.insert(from);
+        let is_first_vote = matches!(subject, Subject::Notarize { .. } | Subject::Nullify { .. })
+            && votes.voters.insert(from);
         let subject_voters = match *subject {
             Subject::Notarize { .. } if !is_first_vote => return false,
             Subject::Notarize { proposal, .. } => {
                 votes.notarize_voters.entry(proposal).or_default()
             }
-            _ => &mut votes.nullify_voters,
+            Subject::Nullify { .. } => &mut votes.nullify_voters,
+            Subject::Close { rank, .. } if rank < get_rank_count(network) => {
+                votes.close_voters.entry(rank).or_default()
+            }
+            _ => return false,
         };
         (subject_voters.insert(from) && subject_voters.len() == network.get_honest_threshold())
             || (is_first_vote && votes.voters.len() + 1 == network.quorum)

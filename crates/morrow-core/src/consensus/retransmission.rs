@@ -39,6 +39,7 @@ impl Consensus {
             self.voter.resend(io, view.minus(1));
         }
         self.voter.resend(io, view);
+        self.resend_confirmations(io);
         pacemaker.resend_ready(io);
         true
     }

@@ -256,21 +256,8 @@ impl Pacemaker {
         self.times.rank_entered_at = io.now;
     }
 
-    pub fn is_in_vote_window(&self, io: &Context) -> bool {
-        io.now <= self.times.rank_entered_at + io.get_delay(self.timing.guard_vote_window)
-    }
-
-    pub fn is_rank_scaled(&self, io: &Context, rank: u8) -> bool {
-        let window = self.timing.guard_vote_window;
-        self.scale_delay(io, window, rank) > io.get_delay(window)
-    }
-
-    pub fn poll_rank_timeout(&self, io: &mut Context, rank: u8, has_endorsed: bool) -> bool {
-        let timeout = if has_endorsed {
-            self.timing.guard_close_timeout
-        } else {
-            self.timing.guard_vote_window
-        };
+    pub fn poll_rank_timeout(&self, io: &mut Context, rank: u8) -> bool {
+        let timeout = self.timing.rank_timeout;
         let close_at = self.get_deadline(io, self.times.rank_entered_at, timeout, rank);
         io.poll_timer(Timer::RankTimeout, close_at)
     }
@@ -283,7 +270,7 @@ impl Pacemaker {
             // Bounds the view even if lost messages keep a rank from ending. Beyond its close
             // timeout, a rank can take the entry skew and one delay. Peers may not have reset
             // their timeouts, so the local limit does not apply.
-            let rank_timeout = DeltaPercent(timing.guard_close_timeout.0 + ROUND_TRIP.0);
+            let rank_timeout = DeltaPercent(timing.rank_timeout.0 + 2 * ROUND_TRIP.0);
             let total: Duration = (0..rank_count)
                 .map(|rank| self.scale_delay(io, rank_timeout, rank))
                 .sum();
@@ -325,10 +312,8 @@ impl Pacemaker {
     /// nothing about the proposer.
     pub fn open_turn(&mut self, io: &Context, rank: Option<u8>, proposer: ValidatorIndex) {
         let id = (self.view, rank);
-        // An honest member's candidate comes within the vote window, and two rounds of votes follow.
         let deadline = rank.map_or(Duration::MAX, |rank| {
-            let vote_window = self.scale_delay(io, self.timing.guard_vote_window, rank);
-            self.times.rank_entered_at + vote_window + io.get_delay(ROUND_TRIP)
+            self.times.rank_entered_at + self.scale_delay(io, self.timing.get_rank_deadline(), rank)
         });
         // A stable network finalizes a block before a view reaches a higher age.
         let is_stable = self.get_age() <= GUARD_AGE;

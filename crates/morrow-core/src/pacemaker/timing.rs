@@ -46,11 +46,9 @@ pub struct Timing {
     pub skip_views: u64,
     /// From entering a view of age 6 or more to its rank 0: entry skew and the finalize votes.
     pub guard_start_delay: DeltaPercent,
-    /// From entering a rank of a guarded view to the last moment to vote for its candidate.
-    pub guard_vote_window: DeltaPercent,
-    /// From entering a rank to closing it: the vote window, plus entry skew, plus one delay.
-    pub guard_close_timeout: DeltaPercent,
-    /// From leaving the last rank to the nullify vote.
+    /// From entering a rank to closing it: the entry skew, the proposal and the endorsements.
+    pub rank_timeout: DeltaPercent,
+    /// From leaving the last rank to the nullify vote: the skew, the confirmations and the votes.
     pub guard_final_timeout: DeltaPercent,
 }
 
@@ -69,14 +67,19 @@ impl Default for Timing {
             short_interval_factor: 256,
             skip_views: 2048,
             guard_start_delay: DeltaPercent(200),
-            guard_vote_window: DeltaPercent(300),
-            guard_close_timeout: DeltaPercent(500),
+            rank_timeout: DeltaPercent(300),
             guard_final_timeout: DeltaPercent(300),
         }
     }
 }
 
 impl Timing {
+    /// Returns the time from entering a rank by which its member's turn must be finalized. An honest
+    /// candidate arrives by the timeout, and the confirmations and two rounds of votes take 3Δ.
+    pub fn get_rank_deadline(&self) -> DeltaPercent {
+        DeltaPercent(self.rank_timeout.0.saturating_add(300))
+    }
+
     /// Returns the time from the start of a view's timeout by which its leader's turn must be
     /// finalized. An honest block is notarized by the timeout, and the finalize votes take Δ.
     pub fn get_turn_timeout(&self) -> DeltaPercent {

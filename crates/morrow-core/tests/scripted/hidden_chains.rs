@@ -111,10 +111,17 @@ fn invented_ancestors_cause_bounded_requests_and_are_never_reported() {
 
 #[test]
 fn unanswerable_requests_for_invented_ancestors_do_not_delay_the_real_ones() {
+    // Ancestors are guessed only if the block is final before the tips are fetched, which depends on the phase.
+    let counts = [750, 850, 900, 925].map(count_requests_for_invented_ancestors);
+    assert!(counts.iter().any(|count| *count > 48), "counts={counts:?}");
+}
+
+/// Releases hidden chains `phase_ms` after a tick, and asserts that they delay no receipt.
+fn count_requests_for_invented_ancestors(phase_ms: u64) -> usize {
     let (mut cluster, _) = start_quorum(VALIDATOR_COUNT);
     let tips =
         Vec::from_iter(HOSTILE.map(|lane| send_hidden_chain(&mut cluster, lane, 48, &[])[47]));
-    cluster.run_to_phase(750);
+    cluster.run_to_phase(phase_ms);
     for tip in &tips {
         let invented = (0..48).map(|number| BatchId {
             index: tip.index - 1,
@@ -129,11 +136,11 @@ fn unanswerable_requests_for_invented_ancestors_do_not_delay_the_real_ones() {
     let peers = cluster.get_status(TARGET).peers;
     assert!((tips.iter()).all(|tip| peers[tip.lane.as_usize()].lane_ordered_index == tip.index));
     let is_invented = |id: &BatchId| id.digest.0 == [id.digest.0[0]; 32];
-    let invented_count = (cluster.iter_sent(TARGET))
-        .filter(|sent| matches!(sent, Message::GetBatch(id) if is_invented(id)))
-        .count();
     assert!(
-        invented_count > 48 && receipt_ms < 1000,
-        "invented_count={invented_count} receipt_ms={receipt_ms}"
+        receipt_ms < 1000,
+        "phase_ms={phase_ms} receipt_ms={receipt_ms}"
     );
+    (cluster.iter_sent(TARGET))
+        .filter(|sent| matches!(sent, Message::GetBatch(id) if is_invented(id)))
+        .count()
 }
