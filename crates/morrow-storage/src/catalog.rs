@@ -8,6 +8,7 @@ use morrow_types::{ClockState, Network};
 use rangemap::RangeInclusiveSet;
 
 use crate::index::IndexEntry;
+use crate::unread_frames::UnreadFrames;
 
 /// The index entries kept in memory: the default duplicate window at 5 blocks a second.
 const MAX_RECENT_ENTRIES: usize = 2048;
@@ -26,13 +27,14 @@ pub(crate) struct Catalog {
     pub pinned: RangeInclusiveSet<u64>,
     /// The heights found damaged in this run and not yet replaced.
     pub damaged: RangeInclusiveSet<u64>,
-    /// Like `damaged`, but of all runs. Other absent heights can still have blocks of an abandoned branch.
+    /// Like `damaged`, but of all runs. Other absent heights can still have index entries of abandoned blocks.
     pub previously_held: RangeInclusiveSet<u64>,
-    /// The heights that a start has dropped because it could read no block at or above them. A
-    /// recovery may have abandoned their blocks since.
+    /// The heights that a start has dropped because it could read no block at or above them.
     pub dropped: RangeInclusiveSet<u64>,
     /// See [`crate::manifest::DroppedBlocks::segment_heights`].
     pub segment_heights: BTreeMap<u32, u64>,
+    /// By segment number.
+    pub unread_frames: BTreeMap<u32, UnreadFrames>,
     /// Every entry that is not in the index files yet, and the highest of the others.
     pub entries: BTreeMap<u64, IndexEntry>,
     /// Counts replaced blocks, so that a slow reader of an old copy does not mark the new one.
@@ -61,6 +63,7 @@ impl Catalog {
             previously_held: RangeInclusiveSet::new(),
             dropped: RangeInclusiveSet::new(),
             segment_heights: BTreeMap::new(),
+            unread_frames: BTreeMap::new(),
             entries: BTreeMap::new(),
             replacement_count: 0,
             is_manifest_outdated: false,
@@ -110,6 +113,9 @@ impl Catalog {
             &mut self.dropped,
         ] {
             heights.remove(height + 1..=u64::MAX);
+        }
+        for frames in self.unread_frames.values_mut() {
+            frames.max_height = frames.max_height.min(height);
         }
         self.entries.split_off(&(height + 1));
         self.height = self.held.last().map_or(0, |range| *range.end());

@@ -247,7 +247,7 @@ impl Writer {
         self.write_manifest()
     }
 
-    /// The certificates of an abandoned branch stay valid, so a peer can offer one of its blocks.
+    /// If the log has forked, a peer can offer a certified block of the other side.
     fn check_successor(&self, header: &LogHeader) -> Result<()> {
         let reader = BlockReader {
             store: self.store.clone(),
@@ -349,6 +349,7 @@ impl Writer {
             first_height: catalog.first_height,
             held: catalog.held.iter().map(to_bounds).collect(),
             previously_held: catalog.previously_held.iter().map(to_bounds).collect(),
+            unread_frames: catalog.unread_frames.clone(),
             dropped: DroppedBlocks {
                 heights: catalog.dropped.iter().map(to_bounds).collect(),
                 segment_heights: catalog.segment_heights.clone(),

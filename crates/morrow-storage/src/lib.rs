@@ -37,6 +37,7 @@ mod scrub;
 mod sender_index;
 mod store;
 mod timestamps;
+mod unread_frames;
 mod vote_log;
 
 pub use abandonment::{AbandonedBlocks, UnopenedDirectory};

@@ -174,6 +174,8 @@ pub(crate) struct Scan {
     /// Whether a read at `end` has failed. The watermark can lag by one sync, so such a frame may be
     /// synced and intact.
     has_unreadable_tail: bool,
+    /// The offset of the first frame whose read has failed.
+    pub unreadable_offset: Option<u32>,
 }
 
 impl Scan {
@@ -181,6 +183,7 @@ impl Scan {
     fn record_read<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
         if matches!(result, Err(StorageError::Unreadable { .. })) {
             (self.is_damaged, self.has_unreadable_tail) = (true, self.end >= self.watermark);
+            self.unreadable_offset.get_or_insert(self.end);
         }
         ignore_damage(result)
     }
@@ -209,6 +212,7 @@ pub(crate) fn scan_frames(
         watermark: read_watermark(file)?.unwrap_or(0).max(synced.end),
         end: synced.start,
         has_unreadable_tail: false,
+        unreadable_offset: None,
     };
     let limit = file.get_length()?.min(u32::MAX.into());
     let mut payload = Vec::new();
@@ -232,6 +236,15 @@ pub(crate) fn scan_frames(
         }
         scan.end = location.get_end() as u32;
     }
+}
+
+/// Returns whether the disk returns the bytes of the frame at `offset`, valid or not.
+pub(crate) fn is_frame_readable(file: &File, segment: u32, offset: u32) -> bool {
+    let read = || {
+        let (header, location) = read_frame_header(file, segment, offset, file.get_length()?)?;
+        read_payload(file, &header, location, &mut Vec::new())
+    };
+    !matches!(read(), Err(StorageError::Unreadable { .. }))
 }
 
 /// Like [`scan_frames`], for a file that [`LogFile::resume`] will trim. An invalid watermark may

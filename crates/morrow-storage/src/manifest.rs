@@ -11,6 +11,7 @@ use crate::error::Result;
 use crate::frame::{FrameKind, Location};
 use crate::layout::is_valid_height;
 use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, read_values};
+use crate::unread_frames::UnreadFrames;
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 
@@ -50,6 +51,8 @@ pub(crate) struct Manifest {
     pub previously_held: Vec<(u64, u64)>,
     #[borsh(deserialize_with = "read_optional")]
     pub dropped: DroppedBlocks,
+    #[borsh(deserialize_with = "read_optional")]
+    pub unread_frames: BTreeMap<u32, UnreadFrames>,
 }
 
 /// The highest blocks that a start could not read, and that can become readable again.
@@ -80,7 +83,10 @@ impl BorshSerialize for Manifest {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.segment, self.offset, self.first_files).serialize(writer)?;
         (self.first_height, &self.held, &self.batches).serialize(writer)?;
-        if self.dropped != DroppedBlocks::default() {
+        if !self.unread_frames.is_empty() {
+            (&self.history, &self.previously_held, &self.dropped).serialize(writer)?;
+            self.unread_frames.serialize(writer)?;
+        } else if self.dropped != DroppedBlocks::default() {
             (&self.history, &self.previously_held, &self.dropped).serialize(writer)?;
         } else if !self.previously_held.is_empty() {
             (&self.history, &self.previously_held).serialize(writer)?;
@@ -119,6 +125,7 @@ impl Manifest {
             history: HistorySegments::default(),
             previously_held: Vec::new(),
             dropped: DroppedBlocks::default(),
+            unread_frames: BTreeMap::new(),
         }
     }
 

@@ -23,6 +23,7 @@ use crate::manifest::{
 };
 use crate::scrub::verify_block;
 use crate::store::Store;
+use crate::unread_frames::UnreadFrames;
 
 /// What a start has found wrong in the data directory. The driver tells the operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -83,6 +84,7 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     catalog.held = manifest.held.iter().map(|&(a, b)| a..=b).collect();
     catalog.previously_held = (manifest.previously_held.iter().map(|&(a, b)| a..=b)).collect();
     catalog.dropped = (manifest.dropped.heights.iter().map(|&(a, b)| a..=b)).collect();
+    catalog.unread_frames.clone_from(&manifest.unread_frames);
     (catalog.segment_heights).clone_from(&manifest.dropped.segment_heights);
     catalog.height = catalog.held.last().map_or(0, |range| *range.end());
     drop(catalog);
@@ -169,6 +171,16 @@ fn replay_segment(
         entries.extend(apply_frame(store, replay, kind, location, payload));
     };
     let scan = scan_segment(directory, &file, segment, synced, visit)?;
+    if let Some(offset) = scan.unreadable_offset {
+        let frames = UnreadFrames {
+            offset,
+            max_height: u64::MAX,
+        };
+        store
+            .get_catalog_mut()
+            .unread_frames
+            .insert(segment, frames);
+    }
     if directory.is_writable() {
         let length = file.get_length()?;
         let file = LogFile::resume(file, segment, &scan)?;

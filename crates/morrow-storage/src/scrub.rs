@@ -50,7 +50,12 @@ impl BlockReader {
     /// Takes back the missing blocks whose bytes are intact again, as after an outage of the volume.
     /// They may be the last copies.
     pub(crate) fn restore_intact_blocks(&self) -> Result<()> {
-        (self.get_missing().iter()).try_for_each(|gap| self.restore_gap(gap.start().0, gap.end().0))
+        let gaps = self.get_missing();
+        if !gaps.is_empty() {
+            self.index_unread_frames()?;
+        }
+        gaps.iter()
+            .try_for_each(|gap| self.restore_gap(gap.start().0, gap.end().0))
     }
 
     /// Tries a gap from its top, for as long as the headers link, because a network that loses blocks

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AdminSignature, CertifiedHeader, Change, Checkpoint, ClockState, Configuration, Genesis,
     Handover, Height, KeptSegment, LogHeader, LogVerifier, MAX_EPOCH, MemberId, MerkleTree,
-    Network, TrustError, TrustRow, View, encode, get_base_index, get_quorum, hash_lane_indexes,
-    hash_value,
+    Network, TrustError, TrustRow, TrustTable, View, encode, get_base_index, get_quorum,
+    hash_lane_indexes, hash_value,
 };
 
 /// The format of a [`Generation`].
@@ -266,6 +266,17 @@ impl SignedGeneration {
             return Err(GenerationError::TooFewApprovals { count, quorum });
         }
         Ok(())
+    }
+}
+
+impl TrustTable {
+    /// Returns `network` with the signing domain of the votes in the epoch after `handover`, or in epoch 0.
+    pub fn select_epoch_domain(&self, network: &Network, handover: Option<&Handover>) -> Network {
+        let row = handover.map(|it| self.get_row(it.certified.header.height));
+        Network {
+            generation: row.map_or(network.id, |row| row.generation),
+            ..*network
+        }
     }
 }
 

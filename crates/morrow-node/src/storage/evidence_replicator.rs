@@ -1,8 +1,7 @@
 //! Copies each proof of misbehavior to every member, so that no wipe loses it.
 //!
 //! Members compare digests in their health claims, and send random proofs to those that differ.
-//! The machine never sees the copies: after a recovery from backups, a hostile peer could build
-//! valid proofs from an honest member's abandoned votes.
+//! The machine never sees the copies.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
@@ -12,7 +11,8 @@ use anyhow::{Context, Result};
 use morrow_crypto::{Bls, Digest, KeySet, hash_parts};
 use morrow_storage::{BlockReader, EvidenceCopyLog};
 use morrow_types::{
-    Configuration, Envelope, EvidenceCopy, EvidenceKey, MemberId, Message, Network, encode,
+    Configuration, Envelope, EvidenceCopy, EvidenceKey, MemberId, Message, Network, TrustTable,
+    encode,
 };
 use rand::seq::IteratorRandom;
 
@@ -61,6 +61,7 @@ pub fn spawn_evidence_replicator(
     }
     let mut replicator = Replicator {
         network: setup.network,
+        trust: setup.log_verifier.get_table(),
         genesis: setup.keyring.get_genesis().clone(),
         membership: snapshot.get().membership.clone(),
         key_sets: BTreeMap::new(),
@@ -84,6 +85,7 @@ pub fn spawn_evidence_replicator(
 
 struct Replicator {
     network: Network,
+    trust: TrustTable,
     genesis: Arc<Configuration>,
     /// The handovers against which `proofs` were verified.
     membership: Arc<Membership>,
@@ -161,7 +163,10 @@ impl Replicator {
     }
 
     fn is_valid(&mut self, copy: &EvidenceCopy) -> bool {
-        let network = self.network;
+        let handover = (self.membership.handovers.iter()).find(|it| it.get_epoch() == copy.epoch);
+        let network = self
+            .trust
+            .select_epoch_domain(&self.network, handover.map(Arc::as_ref));
         (self.load_key_set(copy.epoch))
             .is_some_and(|keys| copy.evidence.verify(&network, keys).is_ok())
     }

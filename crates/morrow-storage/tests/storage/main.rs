@@ -1,5 +1,6 @@
 //! Tests of the public interface.
 
+mod abandonment;
 mod archive;
 mod blocks;
 mod chain;

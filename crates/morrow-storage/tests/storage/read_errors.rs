@@ -7,7 +7,7 @@ use rustix::io::Errno;
 use crate::chain::*;
 
 const FIRST_FRAME_OFFSET: u64 = 58;
-const FIRST_BATCH_OFFSET: u64 = 91;
+pub const FIRST_BATCH_OFFSET: u64 = 91;
 
 fn write_evidence() -> (MemoryDisk, [Evidence; 3]) {
     let (disk, evidence) = (create_disk(), [0, 1, 3].map(create_evidence));
@@ -140,7 +140,7 @@ fn abandoned_block_does_not_return_below_a_damaged_header() {
 }
 
 /// Stores 10 blocks, and starts once while their segment is absent. The segment is then back.
-fn start_without_segment() -> (MemoryDisk, Chain) {
+pub fn start_without_segment() -> (MemoryDisk, Chain) {
     const NAME: &str = "data-0000000000.log";
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, Options::default()).unwrap();
@@ -155,7 +155,7 @@ fn start_without_segment() -> (MemoryDisk, Chain) {
 }
 
 /// Stores only the last of 10 further blocks, and runs the periodic check.
-fn write_block_after_gap(disk: &MemoryDisk, chain: &mut Chain) -> Opened {
+pub fn write_block_after_gap(disk: &MemoryDisk, chain: &mut Chain) -> Opened {
     let mut opened = open_disk(disk, Options::default()).unwrap();
     chain.add_blocks(10, 1, 10_000);
     write_records(&mut opened, &[chain.fetch_block(chain.blocks.len() as u64)]);
@@ -266,19 +266,6 @@ fn manifest_rebuild_keeps_blocks_of_evicted_branches() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_manifest_rebuild_restores_no_abandoned_block_above_the_log() {
-    let (disk, mut chain) = (start_without_segment().0, Chain::new(create_network()));
-    let mut opened = open_disk(&disk, Options::default()).unwrap();
-    write_records(&mut opened, &chain.add_blocks(3, 2, 10_000));
-    chain.add_recovery();
-    write_records(&mut opened, &chain.add_blocks(2, 1, 10_000));
-    disk.remove_file("manifest").unwrap();
-    let reader = open_disk(&disk, Options::default()).unwrap().reader;
-    assert_eq!(reader.get_height(), Height(5), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_dropped_block_of_an_unrecorded_fork_does_not_return() {
     let (disk, lost_chain) = start_without_segment();
     let mut chain = Chain::new(create_network());
@@ -291,8 +278,7 @@ fn known_issue_dropped_block_of_an_unrecorded_fork_does_not_return() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_unreadable_block_after_the_manifest_returns() {
+fn unreadable_block_after_the_manifest_returns() {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, Options::default()).unwrap();
     write_records(&mut opened, &chain.add_blocks(1, 2, 1_000));
@@ -310,5 +296,5 @@ fn known_issue_unreadable_block_after_the_manifest_returns() {
     disk.remove_file("manifest").unwrap();
     let rebuilt = open_disk(&disk, Options::default()).unwrap();
     assert_eq!(rebuilt.restored.missing, []);
-    assert_eq!(missing, [], "known issue");
+    assert_eq!(missing, []);
 }

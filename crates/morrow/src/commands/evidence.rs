@@ -99,7 +99,11 @@ impl EvidenceVerifier {
             Entry::Vacant(entry) => entry
                 .insert(KeySet::new(threshold, &change.get_identities())?.with_epoch(change.epoch)),
         };
-        evidence.verify(&self.network, keys)?;
+        let table = self.group_verifier.get_table();
+        evidence.verify(
+            &table.select_epoch_domain(&self.network, handover.map(Arc::as_ref)),
+            keys,
+        )?;
         let member = change.members[evidence.get_signer().as_usize()].clone();
         let record = Record {
             format_version: if handover.is_some() { 2 } else { 1 },

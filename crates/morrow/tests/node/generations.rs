@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use crate::client_support::parse_json_lines;
 use crate::support::*;
-use crate::upgrade::extract_fixture;
+use crate::upgrade::{extract_fixture, extract_network};
 
 impl TestNetwork {
     /// Starts a new generation on the stopped founders, and waits until all are ready.
@@ -266,4 +266,25 @@ fn log_with_recoveries_of_version_4_opens_whole_after_one_generation() {
         let is_valid = network.is_receipt_valid(&format!("{name}.json"));
         assert_eq!(is_valid, name.starts_with("kept"), "{name}");
     }
+}
+
+/// Only validator 0 has the last blocks of this fixture, and the others have their finalizations.
+#[test]
+fn network_of_version_1_keeps_its_blocks_and_evidence_in_a_new_generation() {
+    let mut network = extract_network();
+    let export = |network: &TestNetwork, id| {
+        network.read_output(&format!(
+            "evidence export --config validator-{id}/config.toml"
+        ))
+    };
+    let expected = export(&network, 0);
+    assert!(!expected.is_empty());
+    network.run_script("rm -r validator-1/data");
+    network.start_new_generation();
+    network.check_common_log();
+    crate::upgrade::check_blocks(&network, 1);
+    assert_eq!(export(&network, 0), expected);
+    wait_until("the wiped validator has the evidence", || {
+        !export(&network, 1).is_empty()
+    });
 }

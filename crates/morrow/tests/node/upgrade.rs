@@ -44,7 +44,7 @@ pub fn extract_fixture(name: &str) -> TestNetwork {
 }
 
 /// Checks that validator `index` serves the archived chain, whose last digest covers every block.
-fn check_blocks(network: &TestNetwork, index: usize) {
+pub fn check_blocks(network: &TestNetwork, index: usize) {
     let parse = |text: &str| serde_json::from_str::<Value>(text).unwrap();
     let archive =
         network.read_output("archive verify blocks.archive --genesis genesis.json --json");
