@@ -46,11 +46,11 @@ class Pacer:
 
     def get_queue_state(self, now: float) -> QueueState:
         elapsed_s = now - self._paused_until
-        if elapsed_s < 0 or (now < self._ceiling_expires_at and self._load >= self._ceiling):
+        load = self._load * self._get_weight(now, self._load_at)
+        if elapsed_s < 0 or (now < self._ceiling_expires_at and load >= self._ceiling):
             return QueueState.FULL
         if elapsed_s >= _REFUSAL_MEMORY * self._delay_bound_s:
             return QueueState.EMPTY
-        load = self._load * self._get_weight(now, self._load_at)
         if load < _TARGET_UTILIZATION * self._refused_load:
             return QueueState.EMPTY
         # As in CUBIC, the limit first stays near the refused load. It grows by round trips, or late
