@@ -15,11 +15,13 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from morrow_client import Block, Client, MorrowError, TransferFields
+from morrow_client import Block, Client, MorrowError, Network, TransferFields
 
 # In minor units. It decides which transfers apply, so every ledger of a network needs the same.
 DEBIT_LIMIT = 100_000_000_000
 LOCK_TIMEOUT_S = 60
+# After a withdrawal. The next block is then the first of its generation, so only one verifies.
+UNKNOWN_DIGEST = b""
 RESTORE_HINT = (
     "delete the database with its -wal and -shm files, and then restore a backup or replay the log"
 )
@@ -48,6 +50,11 @@ CREATE TABLE IF NOT EXISTS entries (
     currency TEXT NOT NULL,
     is_applied INTEGER NOT NULL
 ) STRICT;
+CREATE TABLE IF NOT EXISTS withdrawn_entries AS SELECT x'' AS withdrawn_by, * FROM entries LIMIT 0;
+CREATE TABLE IF NOT EXISTS trust (
+    id INTEGER PRIMARY KEY CHECK (id = 0),
+    state TEXT NOT NULL
+) STRICT;
 """
 
 
@@ -58,8 +65,8 @@ class LedgerError(Exception):
 class Ledger:
     """Net positions per account and currency."""
 
-    def __init__(self, database: sqlite3.Connection, network_id: bytes) -> None:
-        self._database = database
+    def __init__(self, database: sqlite3.Connection, network: Network) -> None:
+        self._database, self._trust, network_id = database, network.trust, network.id
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
         database.executescript(SCHEMA)
@@ -76,6 +83,9 @@ class Ledger:
         add_table_summaries(database)
         with open_transaction(database, "DEFERRED"):
             check_tables(database)
+            first_withdrawn_height = self._restore_trust()
+        if first_withdrawn_height is not None:
+            self._withdraw_blocks()
 
     def get_height(self) -> int:
         return int(self._database.execute("SELECT height FROM checkpoint").fetchone()[0])
@@ -88,7 +98,10 @@ class Ledger:
             if header.height <= height:
                 # Another process on this database has applied it.
                 return
-            if header.previous != digest:
+            # This fails if another process has entered a later generation.
+            self._restore_trust()
+            self._store_trust()
+            if digest not in (header.previous, UNKNOWN_DIGEST):
                 raise LedgerError(f"block {header.height} does not follow stored block {height}")
             if header.first_sequence != entry_count + 1:
                 raise LedgerError(
@@ -102,6 +115,50 @@ class Ledger:
                 "UPDATE checkpoint SET height = ?, digest = ?, entry_count = ?, checksum = ?",
                 (header.height, header.compute_digest(), entry_count, str(checksum)),
             )
+
+    def _restore_trust(self) -> int | None:
+        """Returns the first applied height that the genesis file withdraws, if any."""
+        row = self._database.execute("SELECT state FROM trust").fetchone()
+        height = self._trust.restore_state(row and row[0])
+        return height if height is not None and height <= self.get_height() else None
+
+    def _store_trust(self) -> None:
+        self._database.execute("REPLACE INTO trust VALUES (0, ?)", [self._trust.export_state()])
+
+    def _withdraw_blocks(self) -> None:
+        """Reverses the entries of the withdrawn blocks, and moves them to `withdrawn_entries`."""
+        database = self._database
+        with open_transaction(database, "IMMEDIATE"):
+            if (height := self._restore_trust()) is None:
+                return
+            if self._trust.get_row(height).kept_segments:
+                raise LedgerError(f"earlier blocks may be abandoned too; {RESTORE_HINT}")
+            query = "SELECT entry_count, checksum FROM checkpoint"
+            entry_count, checksum = map(int, database.execute(query).fetchone())
+            query = "SELECT sender, receiver, currency, amount FROM entries WHERE height >= ?"
+            for entry in database.execute(f"{query} AND is_applied", [height]):
+                sender, receiver, currency, amount = entry
+                self._add_to_balance(sender, currency, int(amount))
+                self._add_to_balance(receiver, currency, -int(amount))
+                checksum -= weigh_transfer(*entry)
+            database.execute(
+                "INSERT INTO withdrawn_entries SELECT ?, * FROM entries WHERE height >= ?",
+                [self._trust.generation, height],
+            )
+            count = database.execute("DELETE FROM entries WHERE height >= ?", [height]).rowcount
+            # A ledger that never saw the withdrawn blocks has no such balance either.
+            database.execute(
+                "DELETE FROM balances WHERE balance = '0' AND (account, currency) NOT IN ("
+                "SELECT sender, currency FROM entries WHERE is_applied "
+                "UNION SELECT receiver, currency FROM entries WHERE is_applied)"
+            )
+            database.execute(
+                "UPDATE checkpoint SET height = ?, digest = ?, entry_count = ?, checksum = ?",
+                (height - 1, UNKNOWN_DIGEST, entry_count - count, str(checksum)),
+            )
+            self._store_trust()
+        message = "reversed %d withdrawn entries above height %d; `ledger.py withdrawn` lists them"
+        logging.warning(message, count, height - 1)
 
     def _record_transfer(self, sequence: int, height: int, fields: TransferFields) -> int:
         """Returns the change of the balances' checksum."""
@@ -182,7 +239,7 @@ def follow_log(path: Path, directory: Path, preferred: int | None, to_height: in
         Client.from_directory(directory, preferred=preferred) as client,
         open_database(path) as database,
     ):
-        ledger = Ledger(database, client.network.id)
+        ledger = Ledger(database, client.network)
         from_height = ledger.get_height() + 1
         logging.info("following from height %d", from_height)
         # An outage of every validator is waited out. Only a block that all of them refuse is fatal.
@@ -206,12 +263,23 @@ def print_balances(path: Path) -> None:
             print(json.dumps(row))
 
 
+def print_withdrawn_entries(path: Path) -> None:
+    if not path.is_file():
+        raise LedgerError(f"{path} does not exist")
+    with open_database(path) as database:
+        database.executescript(SCHEMA)
+        database.row_factory = sqlite3.Row
+        for row in database.execute("SELECT * FROM withdrawn_entries"):
+            print(json.dumps({**row, "amount": int(row["amount"])}, default=bytes.hex))
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description="Apply Morrow's log to SQLite exactly once.")
     commands = parser.add_subparsers(dest="command", required=True)
     follow = commands.add_parser("follow", help="apply blocks, resuming where the database ends")
     balances = commands.add_parser("balances", help="print the height and balances as JSON lines")
-    for command in follow, balances:
+    withdrawn = commands.add_parser("withdrawn", help="print the entries that were reversed")
+    for command in follow, balances, withdrawn:
         command.add_argument("--database", type=Path, required=True, help="the SQLite file")
     follow.add_argument(
         "--directory", type=Path, required=True, help="holds genesis.json and nodes.json"
@@ -231,6 +299,8 @@ def main() -> None:
             follow_log(
                 arguments.database, arguments.directory, arguments.validator, arguments.to_height
             )
+        elif arguments.command == "withdrawn":
+            print_withdrawn_entries(arguments.database)
         else:
             print_balances(arguments.database)
     except (LedgerError, MorrowError, OSError, sqlite3.Error) as error:

@@ -12,7 +12,7 @@ from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 from morrow_client import Block, CertifiedHeader, Header, Network, Receipt, SigningKey, Transfer
 from morrow_client._bls import CIPHERSUITE
-from morrow_client._branches import hash_lane_indexes
+from morrow_client._documents import hash_lane_indexes
 from morrow_client._encoding import encode_text
 from morrow_client._merkle import compute_root, hash_leaf
 
@@ -58,7 +58,9 @@ class FakeLog:
         self.network = Network.parse(json.dumps(self.genesis))
         self.key = SigningKey(derive_bytes("account"))
         self.blocks: list[Block] = []
+        self.key_links: list[bytes] = []
         # Those of each new block.
+        self.epoch = 0
         self.lane_indexes = [0] * validator_count
 
     def sign_message(self, message: bytes) -> bytes:
@@ -87,7 +89,7 @@ class FakeLog:
         height, encoded = len(self.blocks) + 1, [transfer.encode() for transfer in transfers]
         header = Header(
             height=height,
-            view=2 * height + 1,
+            view=(self.epoch << 36) + 2 * height + 1,
             timestamp_ms=self.start_ms + 10 * height,
             proposal=derive_bytes(f"proposal {height}"),
             previous=self.network.id,

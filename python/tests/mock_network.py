@@ -88,9 +88,9 @@ class MockValidator:
         )
         self.responder: Responder = fail_call
         self.streamer: Streamer = create_streamer([])
-        # Without the calls of a survey, which depend on the age of a receipt.
+        # Without the calls of a generation check, which depend on the age of a receipt.
         self.call_count = 0
-        # The streams of more than one block, which no survey requests.
+        # The streams of more than one block, which no such check requests.
         self.range_count = 0
         self.chunk_count = 0
         self.status_count = 0
@@ -104,6 +104,20 @@ class MockValidator:
         }
         self.server.add_generic_rpc_handlers(
             [grpc.method_handlers_generic_handler("morrow.v1.Validator", handlers)]
+        )
+        self.handover = self.generation = b""
+        handlers = {
+            "GetHandover": grpc.unary_unary_rpc_method_handler(
+                lambda *_: proto.GetHandoverResponse(handover=self.handover).SerializeToString()
+            ),
+            "GetGeneration": grpc.unary_unary_rpc_method_handler(
+                lambda *_: proto.GetGenerationResponse(
+                    generation=self.generation
+                ).SerializeToString()
+            ),
+        }
+        self.server.add_generic_rpc_handlers(
+            [grpc.method_handlers_generic_handler("morrow.v1.Membership", handlers)]
         )
         self.node = Node(index, f"http://127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}")
         self.server.start()

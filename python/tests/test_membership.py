@@ -5,14 +5,14 @@ from contextlib import closing
 from dataclasses import astuple, replace
 from pathlib import Path
 
-import grpc
 import pytest
 
+from fake_documents import start_generation
 from fake_log import derive_bytes
-from mock_network import MockNetwork, create_responder, create_streamer, wait_for_cancellation
+from mock_network import MockNetwork, create_responder, wait_for_cancellation
 from morrow_client import Client, Expired, SigningKey, Unknown
+from morrow_client._documents import decode_configuration
 from morrow_client._encoding import encode_list, hash_value
-from morrow_client._membership import _decode_configuration
 from morrow_client._proto import morrow_pb2 as proto
 from proxy import Proxy
 
@@ -25,27 +25,22 @@ CONFIGURATION_PATH = Path(__file__).parents[2] / "crates/morrow-types/tests/conf
 def enter_epoch(mock: MockNetwork, suffix: bytes = b"", delay_bound_ms: int = 20) -> None:
     """Makes the last mock validator member 4. All serve the handover, followed by `suffix`."""
     configuration = CONFIGURATION_PATH.read_bytes()
-    decoded = _decode_configuration(configuration)
+    decoded = decode_configuration(configuration)
     assert (decoded.next_member_id, list(decoded.identities)) == (5, [1, 2, 3, 4])
     for member_id, identity in decoded.identities.items():
         key = SigningKey(derive_bytes(f"bank-{member_id}"))
         configuration = configuration.replace(identity, key.public_key, 1)
     parameters = replace(mock.log.network.parameters, delay_bound_ms=delay_bound_ms)
     old, new = (struct.pack("<5Q", *astuple(it)) for it in (decoded.parameters, parameters))
-    configuration = configuration.replace(old, new)
+    configuration = configuration.replace(old, new).replace(
+        decoded.group_key, mock.log.network.group_key
+    )
     digest = hash_value("morrow/v1/configuration", configuration)
-    header = replace(mock.log.append_block([]).header, proposal=digest)
+    header = replace(mock.log.append_block([]).header, proposal=digest, view=1 << 36)
     certified = header.encode() + mock.log.certify_header(header).certificate
     handover = certified + encode_list([bytes(8)] * 4) + configuration + suffix
-    response = proto.GetHandoverResponse(handover=handover).SerializeToString()
-    handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
-        "GetHandover": grpc.unary_unary_rpc_method_handler(lambda *_: response)
-    }
     for validator in mock.validators:
-        validator.status.epoch = 1
-        validator.server.add_generic_rpc_handlers(
-            [grpc.method_handlers_generic_handler("morrow.v1.Membership", handlers)]
-        )
+        validator.status.epoch, validator.handover = 1, handover
     joiner = mock.validators[3]
     joiner.node, joiner.status.validator_index = replace(joiner.node, index=4), 4
     joiner.identity_seed = derive_bytes("bank-4")
@@ -61,15 +56,14 @@ def assert_no_expiry(mock: MockNetwork, node_count: int = 4) -> None:
 
 
 def test_abandoned_handover_confirms_no_expiry(mock: MockNetwork) -> None:
-    """One claimant is a member, and the other has joined only on the abandoned branch."""
+    """One claimant is a member, and the other has joined only in the withdrawn epoch."""
+    mock.log.append_block([])
     enter_epoch(mock)
     mock.set_responders(PRUNED, PRUNED, EXPIRED)
     assert mock.create_client().submit(mock.log.create_transfer(0)) == Expired()
-    mock.log.blocks.clear()
-    mock.log.lane_indexes = [0] * (4 + 8) + [0, 0, 1000]
-    mock.set_streamers(create_streamer([mock.log.append_block([])]))
-    for validator in mock.validators[:2]:
-        validator.status.epoch = 0
+    start_generation(mock.log, 1)
+    for validator in mock.validators:
+        validator.network = mock.log.network
     assert_no_expiry(mock)
 
 

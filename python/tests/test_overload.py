@@ -87,11 +87,12 @@ class VirtualNetwork:
         parameters = SimpleNamespace(block_interval_ms=1000, delay_bound_ms=100)
         membership = SimpleNamespace(
             latest=SimpleNamespace(parameters=parameters),
-            network=SimpleNamespace(is_development=True),
+            network=SimpleNamespace(is_development=True, trust=SimpleNamespace(epoch=0)),
+            stop_error=None,
             is_outdated_by=lambda _: False,
         )
         epochs: Any = SimpleNamespace(membership=membership, refresh_parameters=lambda: None)
-        epochs.receipt_branches = SimpleNamespace(is_known_current=lambda _: True)
+        epochs.generation_check = SimpleNamespace(is_known_current=lambda _: True)
         router = Router(VALIDATOR_COUNT, 0.1, 1.8)
         self.dispatcher = SubmitDispatcher(
             self.connections, epochs, router, None, sheds_overload=True

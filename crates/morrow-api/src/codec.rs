@@ -101,7 +101,9 @@ impl BoundedMessage for proto::StreamBlocksRequest {}
 impl BoundedMessage for proto::BlockChunk {}
 impl BoundedMessage for proto::GetStatusRequest {}
 impl BoundedMessage for proto::GetStatusResponse {}
+impl BoundedMessage for proto::GetGenerationRequest {}
 impl BoundedMessage for proto::GetHandoverRequest {}
+impl BoundedMessage for proto::GetGenerationResponse {}
 impl BoundedMessage for proto::GetHandoverResponse {}
 impl BoundedMessage for proto::SubmitPackageRequest {}
 impl BoundedMessage for proto::SubmitPackageResponse {}

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{
-    BlockBody, BlockChunk, BranchPosition, CertifiedHeader, DurableBlock, HeaderVerifier, Height,
-    LogHeader, MerkleTree, Network, ProofError, Receipt, RecoveryHistory, TransferList,
-    TransferRef, hash_lane_indexes, hash_leaf,
+    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, HeaderVerifier, Height, LogHeader,
+    MerkleTree, Network, ProofError, Receipt, TransferList, TransferRef, hash_lane_indexes,
+    hash_leaf,
 };
 use rayon::prelude::*;
 
@@ -26,8 +26,6 @@ pub enum ChainError {
     BrokenChain(Height),
     #[error("the lane indexes of height {0} do not match the header's lanes_digest")]
     WrongLaneIndexes(Height),
-    #[error("the block of height {0} is on a branch that a recovery has abandoned")]
-    AbandonedBlock(Height),
     #[error(transparent)]
     Proof(#[from] ProofError),
 }
@@ -111,8 +109,6 @@ pub struct ChainVerifier {
     next_link: Option<(Digest, u64)>,
     partial: Option<PartialBlock>,
     requires_lane_indexes: bool,
-    /// Blocks that these exclude are refused, if lane indexes are required.
-    pub(crate) recoveries: RecoveryHistory,
 }
 
 impl ChainVerifier {
@@ -126,7 +122,6 @@ impl ChainVerifier {
             next_link,
             partial: None,
             requires_lane_indexes: false,
-            recoveries: RecoveryHistory::default(),
         }
     }
 
@@ -145,7 +140,6 @@ impl ChainVerifier {
     pub(crate) fn create_sibling(&self) -> Self {
         Self {
             verifier: self.verifier.clone(),
-            recoveries: self.recoveries.clone(),
             partial: None,
             ..*self
         }
@@ -213,10 +207,6 @@ impl ChainVerifier {
         }
         if self.requires_lane_indexes {
             check_lane_indexes(header, &lane_indexes)?;
-            let position = BranchPosition::from_block(&self.network, header, &lane_indexes);
-            if self.recoveries.excludes_block(&position) {
-                return Err(ChainError::AbandonedBlock(header.height));
-            }
         }
         Ok(PartialBlock {
             certified,

@@ -35,6 +35,8 @@ pub enum UnknownCause {
     Pruned,
     /// Fewer than f + 1 members have signed the expiry, or no quorum confirms who the members are.
     UnconfirmedExpiry,
+    /// The client has stopped for a [`crate::StopCause`], and needs another genesis file.
+    Stopped,
 }
 
 impl Outcome {
@@ -57,6 +59,7 @@ impl fmt::Display for UnknownCause {
             Self::NoAnswer => "no validator gave a verifiable answer",
             Self::Busy(reason) => return reason.fmt(formatter),
             Self::Pruned => "the validator has pruned the blocks that could hold the transfer",
+            Self::Stopped => "the client has stopped, because it needs the genesis file of a new generation",
             Self::UnconfirmedExpiry => "fewer than f + 1 members said that the transfer expired, or no quorum confirms the current members",
         })
     }

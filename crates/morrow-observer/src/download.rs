@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::{join_all, ready};
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_client::{Connector, FollowConfig, Follower, VerifiedBlock};
+use morrow_client::{ClientError, Connector, FollowConfig, Follower, VerifiedBlock};
 use morrow_types::{Height, get_fault_count};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -36,8 +36,6 @@ impl Observer {
 
     /// Stores new blocks without end. It skips the ones that the sources have pruned.
     pub(crate) async fn follow_log(&self) -> Result<()> {
-        self.refresh_survey().await?;
-        let mut recoveries = self.source_recoveries.subscribe();
         let mut sources = self.sources.subscribe();
         let follow_after =
             |height: Height| self.create_follower(self.get_sources(), height.plus(1), None);
@@ -45,39 +43,30 @@ impl Observer {
         let mut follower = follow_after(height);
         loop {
             let later_block = tokio::select! {
-                result = follower.next_block() => match result {
-                    Ok(block) => {
-                        let block = block.expect("the follower has no last height");
-                        match self.store_current_block(block).await? {
-                            Some(stored_height) => height = stored_height,
-                            None => follower = follow_after(height),
-                        }
-                        continue;
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot follow the log");
-                        self.find_later_block(height.plus(1)..=MAX_HEIGHT, 1).await
-                    }
-                },
-                block = self.wait_for_later_block(height.plus(1)) => Some(block),
-                _ = sources.changed() => {
-                    follower = follow_after(height);
-                    continue;
-                }
-                _ = recoveries.changed() => {
-                    follower = follow_after(height);
-                    continue;
-                }
-            };
+                            result = follower.next_block() => match result {
+                                Ok(block) => {
+                                    let block = block.expect("the follower has no last height");
+            height = self.store_block(block).await?;
+                                    continue;
+                                }
+            Err(ClientError::Stopped(cause)) => return Err(cause.into()),
+                                Err(error) => {
+                                    tracing::warn!(%error, "cannot follow the log");
+                                    self.find_later_block(height.plus(1)..=MAX_HEIGHT, 1).await
+                                }
+                            },
+                            block = self.wait_for_later_block(height.plus(1)) => Some(block),
+                            _ = sources.changed() => {
+                                follower = follow_after(height);
+                                continue;
+                            }
+                        };
             let Some(block) = later_block else {
                 sleep(RETRY_DELAY).await;
                 continue;
             };
             let missing_height = height.0 + 1;
-            let Some(stored_height) = self.store_current_block(block).await? else {
-                continue;
-            };
-            height = stored_height;
+            height = self.store_block(block).await?;
             tracing::warn!(
                 missing_height,
                 height = height.0,
@@ -95,7 +84,7 @@ impl Observer {
             for gap in gaps.iter().rev() {
                 if let Err(error) = self.fill_gap(gap.clone()).await? {
                     if let Some(block) = self.find_later_block(gap.clone(), 1).await {
-                        self.store_current_block(block).await?;
+                        self.store_block(block).await?;
                         self.replica.sink.flush().await;
                         continue;
                     }
@@ -141,7 +130,6 @@ impl Observer {
 
     /// The outer error is fatal. The inner one says why the sources did not provide a block.
     async fn fill_gap(&self, gap: RangeInclusive<Height>) -> Result<Result<()>> {
-        self.refresh_survey().await?;
         let mut sources = self.sources.subscribe();
         let follow_from = |height| {
             let mut follower = self.create_follower(self.get_sources(), height, Some(*gap.end()));
@@ -158,12 +146,10 @@ impl Observer {
                     continue;
                 }
             };
-            match result.map_err(anyhow::Error::from) {
-                Ok(Some(block)) => match self.store_current_block(block).await? {
-                    Some(height) => next_height = height.plus(1),
-                    None => follower = follow_from(next_height),
-                },
-                result => break result.map(drop),
+            match result {
+                Ok(Some(block)) => next_height = self.store_block(block).await?.plus(1),
+                Err(ClientError::Stopped(cause)) => return Err(cause.into()),
+                result => break result.map(drop).map_err(Into::into),
             };
         };
         self.replica.sink.flush().await;
@@ -241,14 +227,17 @@ impl Observer {
             to_height,
             ..FollowConfig::new(from_height)
         };
-        let mut follower = Follower::new(
+        let follower = Follower::new(
             self.replica.get_network(),
             self.verifier.clone(),
             sources,
             config,
         );
-        follower.require_branch(self.get_recoveries());
-        follower.set_branch_survey(self.branch_survey.borrow().clone());
+        if let Some(handover) = self.replica.list_handovers().last()
+            && let Err(error) = follower.add_handover(handover)
+        {
+            tracing::warn!(%error, "the latest stored handover no longer verifies");
+        }
         follower
     }
 }

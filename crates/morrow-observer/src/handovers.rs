@@ -21,13 +21,12 @@ pub(crate) fn get_next_epoch(lane_indexes: &[u64]) -> u64 {
 }
 
 impl Observer {
-    /// Returns whether the stored blocks or the sources place `handover` on another branch.
-    fn is_handover_abandoned(&self, handover: &Handover) -> bool {
+    /// Returns whether the verified `handover` has all its key links, and no stored block contradicts it.
+    fn can_store_handover(&self, handover: &Handover) -> bool {
         let header = &handover.certified.header;
         let stored = self.replica.blocks.read_header(header.height);
-        matches!(stored, Ok(Some(block)) if block.header != *header)
-            || handover.conflicts_with(&self.network, &self.tip.borrow())
-            || handover.is_abandoned_by(&self.network, &self.get_recoveries())
+        !matches!(stored, Ok(Some(block)) if block.header != *header)
+            && self.verifier.has_complete_links(handover)
     }
 
     /// Returns once a handover into the epoch that continues after `block`, or into a later one, is
@@ -63,7 +62,7 @@ impl Observer {
                 handover.get_epoch() <= epoch || self.replica.get_network().get_epoch() < epoch;
             if is_needed
                 && !self.replica.has_handover(handover.get_epoch())
-                && !self.is_handover_abandoned(handover)
+                && self.can_store_handover(handover)
             {
                 self.replica.sink.store_handover(handover.clone()).await;
             }
@@ -100,7 +99,7 @@ impl Observer {
             if let Ok(Some(handover)) = result
                 && handover.get_epoch() >= min_epoch
                 && epoch.is_none_or(|epoch| handover.get_epoch() == epoch)
-                && !self.is_handover_abandoned(&handover)
+                && self.can_store_handover(&handover)
             {
                 return Some(handover);
             }

@@ -23,9 +23,7 @@ impl Observer {
 
     async fn queue_archived_blocks(&self, path: &Path) -> Result<u64> {
         let mut archive = ArchiveReader::new(BufReader::new(File::open(path)?), &self.network)?;
-        let mut handovers = archive
-            .verify_handovers(&self.network, &self.verifier)?
-            .to_vec();
+        let handovers = archive.verify_handovers(&self.network, &self.verifier)?;
         if let Err(error) = self.check_retained(*archive.get_heights().start()) {
             tracing::warn!(?path, %error, "skipping the pruned blocks of the archive");
         }
@@ -38,12 +36,6 @@ impl Observer {
                 let chunk = archive.read_chunk()?.context("the last block is missing")?;
                 let epoch = get_next_epoch(&chunk.lane_indexes);
                 if let Some(block) = chain.handle_chunk(chunk)? {
-                    self.extend_branch(&block)?;
-                    // A later block may no longer show the conflict.
-                    handovers.retain(|it| {
-                        it.get_epoch() != epoch
-                            || !it.conflicts_with(&self.network, &self.tip.borrow())
-                    });
                     self.store_archived_handovers(&handovers, epoch).await;
                     self.store_block(block).await?;
                     block_count += 1;

@@ -3,7 +3,6 @@
 //! [`morrow_node::Replica`] stores blocks and serves them, with a validator's own code. This crate
 //! obtains them from validators, other observers and archives, and verifies them first.
 
-mod branch;
 mod download;
 mod handovers;
 mod import;
@@ -13,10 +12,10 @@ mod source_height;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
-use morrow_client::{BranchSurvey, Connector, NodeSurvey, VerifiedBlock};
+use anyhow::{Context, Result, bail, ensure};
+use morrow_client::{Connector, NodeSurvey, VerifiedBlock, check_recoveries};
 use morrow_node::Replica;
-use morrow_types::{BranchPosition, Height, LogHeader, LogVerifier, Network, RecoveryHistory};
+use morrow_types::{Height, LogHeader, LogVerifier, Network};
 use tokio::sync::{Mutex, watch};
 
 /// Fills a [`Replica`] with verified blocks.
@@ -25,11 +24,6 @@ pub struct Observer {
     network: Network,
     verifier: Arc<LogVerifier>,
     sources: watch::Sender<Vec<Connector>>,
-    /// The highest block that is stored or queued.
-    tip: watch::Sender<BranchPosition>,
-    /// The result of the latest survey of the sources.
-    source_recoveries: watch::Sender<RecoveryHistory>,
-    branch_survey: watch::Sender<Arc<BranchSurvey>>,
     /// Held while handovers are fetched, so that each is stored once.
     handover_lock: Mutex<()>,
 }
@@ -41,33 +35,33 @@ impl Observer {
         network: Network,
         verifier: Arc<LogVerifier>,
         sources: Vec<Connector>,
-    ) -> Self {
-        let survey = BranchSurvey::new(network, verifier.clone(), sources.clone());
-        Self {
-            tip: watch::Sender::new(branch::read_tip_position(&network, &replica.blocks)),
+    ) -> Result<Self> {
+        // The data directory is where an observer keeps the keys that it has learned.
+        for handover in replica.list_handovers() {
+            let epoch = handover.get_epoch();
+            verifier.add_handover(&handover).with_context(|| {
+                format!("the stored handover into epoch {epoch} contradicts the genesis file")
+            })?;
+        }
+        Ok(Self {
             replica,
             network,
             verifier,
             sources: watch::Sender::new(sources),
-            source_recoveries: watch::Sender::default(),
-            branch_survey: watch::Sender::new(Arc::new(survey)),
             handover_lock: Mutex::default(),
-        }
+        })
     }
 
     /// Closes the block streams of the previous sources, and continues them at `sources`.
     pub fn replace_sources(&self, sources: Vec<Connector>) {
-        let survey = BranchSurvey::new(self.network, self.verifier.clone(), sources.clone());
-        self.branch_survey.send_replace(Arc::new(survey));
         self.sources.send_replace(sources);
     }
 
-    /// Stores new blocks, repairs gaps and logs problems, until the stored blocks conflict with the log.
+    /// Stores new blocks, repairs gaps and logs problems, until the generation ends or the log has forked.
     pub async fn replicate_log(&self) -> Result<()> {
         tokio::select! {
             result = self.follow_log() => result,
             result = self.repair_gaps() => result,
-            result = self.monitor_branch() => result,
             () = self.repair_handovers() => Ok(()),
             never = self.track_source_height() => match never {},
             () = self.monitor_sources() => Ok(()),
@@ -148,7 +142,7 @@ impl Observer {
         if let Some(next) = read_header(header.height.plus(1)) {
             check_link(&header, &next.header)?;
         }
-        self.extend_branch(&block)?;
+        check_recoveries(&self.network, &header, block.get_lane_indexes())?;
         let block = block.into_durable_block()?;
         self.store_handovers(&block).await;
         self.replica.sink.push_block(block).await;

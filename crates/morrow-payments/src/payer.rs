@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::decision::find_state;
 use crate::file_payment::SharedFileGuard;
-use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height, record_branch};
+use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height};
 use crate::run::{Pass, PaymentRun};
 use crate::submissions::Submissions;
 use crate::{
@@ -308,8 +308,6 @@ impl Payer {
             "no block was skipped, because the first unread block is {next_height}, not {first_height}"
         );
         let height = find_first_height(&self.log.client, next_height).await?;
-        let latest = self.log.client.fetch_latest_header().await?;
-        record_branch(&self.log.client, state_file, &latest).await?;
         state_file.execute(move |it| it.skip_blocks(height)).await?;
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
 use morrow_types::{
-    BlockChunk, BranchPosition, Channel, EpochRecord, Handover, Height, LogVerifier, Network,
-    encode, get_index_epoch, hash_lane_indexes,
+    BlockChunk, Channel, EpochRecord, Handover, Height, LogVerifier, Network, encode,
+    get_index_epoch, hash_lane_indexes,
 };
 
 use crate::manifest::Manifest;
@@ -23,7 +23,7 @@ use crate::{BlockReader, StorageError};
 
 /// The latest version of an archive. This build reads all earlier ones.
 pub const ARCHIVE_FORMAT_VERSION: u32 = 3;
-/// The version of an archive of epoch 0, which needs no handover and which release 0.2.0 can read too.
+/// The first version with an index, and the last without handovers.
 const INDEXED_FORMAT_VERSION: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"MORROWAR";
@@ -75,19 +75,15 @@ pub fn export_archive(
     check_range(first, last)?;
     let network = reader.store.network.id;
     let handovers = list_handovers(reader, last)?;
-    // The loop below reports a block that cannot be read.
-    let last_chunk = reader.read_chunk(last, 0).ok().flatten();
-    let last_index = last_chunk.and_then(|chunk| chunk.lane_indexes.first().copied());
-    let version = match handovers.is_empty() && last_index.map(get_index_epoch) == Some(0) {
-        true => INDEXED_FORMAT_VERSION,
-        false => ARCHIVE_FORMAT_VERSION,
-    };
-    output.write_all(&encode(&(MAGIC, version, network, first, last)))?;
-    let (mut index, mut offset) = (Vec::new(), HEADER_BYTES);
-    if version > INDEXED_FORMAT_VERSION {
-        output.write_all(&(handovers.len() as u32).to_le_bytes())?;
-        offset += LENGTH_BYTES;
-    }
+    output.write_all(&encode(&(
+        MAGIC,
+        ARCHIVE_FORMAT_VERSION,
+        network,
+        first,
+        last,
+    )))?;
+    output.write_all(&(handovers.len() as u32).to_le_bytes())?;
+    let (mut index, mut offset) = (Vec::new(), HEADER_BYTES + LENGTH_BYTES);
     for handover in handovers.values() {
         offset += write_entry(&mut output, handover)?;
     }
@@ -141,7 +137,6 @@ fn write_entry(output: &mut impl Write, value: &impl BorshSerialize) -> io::Resu
 /// Decodes an archive into chunks, which the caller must verify as it would a peer's.
 pub struct ArchiveReader<R> {
     input: R,
-    network: Network,
     heights: RangeInclusive<Height>,
     handovers: Vec<Arc<Handover>>,
     /// The epochs that continue after the blocks that were read.
@@ -187,7 +182,6 @@ impl<R: Read> ArchiveReader<R> {
         }
         Ok(Self {
             input,
-            network: *network,
             heights: first..=last,
             handovers,
             epochs: BTreeSet::new(),
@@ -200,21 +194,23 @@ impl<R: Read> ArchiveReader<R> {
         })
     }
 
-    /// Returns the archive's handovers if all are valid. `network` and `verifier` come from genesis.
+    /// Returns the archive's handovers, whose keys `verifier` learns. An invalid one is an error, unless
+    /// a generation that started after the export may have withdrawn it.
     pub fn verify_handovers(
         &self,
         network: &Network,
         verifier: &LogVerifier,
-    ) -> Result<&[Arc<Handover>], ArchiveError> {
-        let is_valid = |handover: &Arc<Handover>| handover.verify(network, verifier).is_ok();
-        match self.handovers.iter().all(is_valid) {
-            true => Ok(&self.handovers),
-            false => Err(ArchiveError::InvalidHandover),
+    ) -> Result<Vec<Arc<Handover>>, ArchiveError> {
+        let mut handovers = self.handovers.clone();
+        handovers.retain(|handover| verifier.add_handover(handover).is_ok());
+        if handovers.len() < self.handovers.len() && network.generation == network.id {
+            return Err(ArchiveError::InvalidHandover);
         }
+        Ok(handovers)
     }
 
     /// Returns the epochs after the first that the chunks read so far reach, and whose handovers the
-    /// archive lacks. A handover of another branch does not count.
+    /// archive lacks. A handover that a block contradicts does not count.
     pub fn list_missing_handovers(&self) -> Vec<u64> {
         let is_stored = |epoch: u64| self.handovers.iter().any(|it| it.get_epoch() == epoch);
         (self
@@ -260,9 +256,8 @@ impl<R: Read> ArchiveReader<R> {
         }
         let epoch = chunk.lane_indexes.first().copied().map(get_index_epoch);
         self.epochs.extend(epoch);
-        let block = BranchPosition::from_block(&self.network, header, &chunk.lane_indexes);
         (self.handovers).retain(|it| {
-            Some(it.get_epoch()) != epoch || !it.conflicts_with(&self.network, &block)
+            it.certified.header.height != header.height || it.certified.header == *header
         });
         let end = position.saturating_add(chunk.transfers.len() as u32);
         self.next = match end < header.transfer_count {

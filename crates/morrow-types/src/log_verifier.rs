@@ -1,13 +1,14 @@
 //! Verifies the durability certificates of a whole log, across its keys and generations.
 
 use std::collections::btree_map::{BTreeMap, Entry};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use morrow_crypto::{CertificateVerifier, Curve, GroupKey, GroupVerifier, KeyError};
 
 use crate::{
-    Certificate, CertifiedHeader, ChangeError, EpochRecord, Handover, KeyLink, Network, ProofError,
-    Subject, TrustError, TrustTable,
+    Certificate, CertifiedHeader, ChangeError, EpochRecord, Handover, KeyLink, MAX_EARLIER_LINKS,
+    Network, ProofError, Subject, TrustError, TrustTable,
 };
 
 /// Checks the durability certificate of a header.
@@ -46,6 +47,8 @@ struct PreparedTable {
     table: TrustTable,
     /// Has the key of every row.
     keys: BTreeMap<GroupKey, Arc<dyn CertificateVerifier>>,
+    /// The highest epoch of the last row, or of a header that verifies under it.
+    epoch: AtomicU64,
 }
 
 impl PreparedTable {
@@ -60,7 +63,8 @@ impl PreparedTable {
                 entry.insert(load_key(&row.group_key)?);
             }
         }
-        Ok(Self { table, keys })
+        let epoch = table.get_last_row().epoch.into();
+        Ok(Self { table, keys, epoch })
     }
 
     fn verify_certified(&self, certified: &CertifiedHeader) -> Result<(), ProofError> {
@@ -71,7 +75,13 @@ impl PreparedTable {
         let (height, epoch) = (header.height, header.view.get_epoch());
         match certified.verify_signature(row.generation, &*self.keys[&row.group_key]) {
             Ok(()) if self.table.excludes_header(header) => Err(ProofError::Withdrawn(height)),
-            Err(_) if epoch > row.epoch && row == self.table.get_last_row() => {
+            result if row != self.table.get_last_row() => result,
+            // A handover has the first view of its epoch, but the key of the previous one.
+            Ok(()) if header.view.get_offset() > 0 => {
+                self.epoch.fetch_max(epoch, Ordering::Relaxed);
+                Ok(())
+            }
+            Err(_) if epoch > self.epoch.load(Ordering::Relaxed) => {
                 Err(ProofError::UnknownKey { height, epoch })
             }
             result => result,
@@ -110,6 +120,42 @@ impl LogVerifier {
         self.get_state().verify_certified(certified)
     }
 
+    /// Returns the latest epoch that is known to have started. The last row has its key.
+    pub fn get_epoch(&self) -> u64 {
+        self.get_state().epoch.load(Ordering::Relaxed)
+    }
+
+    /// Records that an earlier process has verified `epoch` under the same table.
+    pub fn restore_epoch(&self, epoch: u64) {
+        self.get_state().epoch.fetch_max(epoch, Ordering::Relaxed);
+    }
+
+    /// Returns whether only a missing handover could make `certified` valid. It costs a pairing only
+    /// for a header of an unknown epoch.
+    pub fn may_lack_key(&self, certified: &CertifiedHeader) -> bool {
+        certified.header.view.get_epoch() > self.get_epoch()
+            && matches!(
+                self.verify_certified(certified),
+                Err(ProofError::UnknownKey { .. })
+            )
+    }
+
+    /// Returns whether the verified `handover` has the link of each recent key of its generation. No
+    /// certificate covers that list, so check it before the handover is stored and served to others.
+    pub fn has_complete_links(&self, handover: &Handover) -> bool {
+        let (state, height) = (self.get_state(), handover.certified.header.height);
+        let generation = state.table.get_row(height).generation;
+        let rows = state.table.get_rows().iter();
+        let rows = rows.filter(|row| row.generation == generation && row.first_height <= height);
+        let key_rows = Vec::from_iter(rows.skip(1));
+        let mut links = handover.earlier_links.iter().rev();
+        (key_rows.iter().rev().take(MAX_EARLIER_LINKS)).all(|row| {
+            links
+                .next()
+                .is_some_and(|it| it.get_first_height() == row.first_height)
+        })
+    }
+
     /// Adopts the keys of `handover` and of its earlier links, each after its verification. Returns
     /// whether the table has changed. The keys before an invalid link stay.
     pub fn add_handover(&self, handover: &Handover) -> Result<bool, TrustError> {
@@ -134,7 +180,14 @@ impl LogVerifier {
     ) -> Result<bool, TrustError> {
         self.update_table(|current, table| {
             (current.verify_certified(certified)).map_err(|_| ChangeError::InvalidHandover)?;
-            table.add_key(&certified.header, group_key)
+            let header = &certified.header;
+            let has_changed = table.add_key(header, group_key)?;
+            if table.get_row(header.height) == table.get_last_row() {
+                current
+                    .epoch
+                    .fetch_max(header.view.get_epoch(), Ordering::Relaxed);
+            }
+            Ok(has_changed)
         })
     }
 
@@ -232,9 +285,15 @@ impl HeaderVerifier for LogVerifier {
 
 impl Clone for LogVerifier {
     fn clone(&self) -> Self {
+        let state = self.get_state();
+        let copy = PreparedTable {
+            table: state.table.clone(),
+            keys: state.keys.clone(),
+            epoch: state.epoch.load(Ordering::Relaxed).into(),
+        };
         Self {
             load_key: self.load_key.clone(),
-            state: RwLock::new(self.get_state()),
+            state: RwLock::new(Arc::new(copy)),
         }
     }
 }

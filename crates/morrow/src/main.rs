@@ -56,6 +56,7 @@ define_commands! {
     Reconcile => reconcile,
     Receipt => receipt,
     Verify => verify,
+    Genesis => genesis,
     Status => status,
     Follow => follow,
     Observe => observe,

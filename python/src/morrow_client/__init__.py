@@ -3,7 +3,15 @@
 from .address import format_address, parse_address
 from .chain import Block, ChainVerifier
 from .client import Client
-from .errors import FormatError, MorrowError, ProofError, UnavailableError
+from .errors import (
+    FormatError,
+    GenerationEndedError,
+    MorrowError,
+    ProofError,
+    StoppedError,
+    UnavailableError,
+    UnknownKeyError,
+)
 from .header import CertifiedHeader, Header
 from .keys import SigningKey
 from .network import Network, Parameters
@@ -22,6 +30,7 @@ from .outcome import (
 )
 from .receipt import Receipt
 from .transfer import Transfer, TransferFields, generate_transfer_id
+from .trust import TrustRow, TrustTable
 
 __all__ = [
     "Acknowledged",
@@ -33,6 +42,7 @@ __all__ = [
     "Expired",
     "FormatError",
     "Found",
+    "GenerationEndedError",
     "Header",
     "Invalid",
     "Lookup",
@@ -45,12 +55,16 @@ __all__ = [
     "ProofError",
     "Receipt",
     "SigningKey",
+    "StoppedError",
     "TlsCredentials",
     "Transfer",
     "TransferFields",
+    "TrustRow",
+    "TrustTable",
     "UnavailableError",
     "Unknown",
     "UnknownCause",
+    "UnknownKeyError",
     "format_address",
     "generate_transfer_id",
     "load_nodes",

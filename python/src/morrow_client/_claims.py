@@ -15,7 +15,8 @@ def encode_status_claim(nonce: bytes, status: proto.GetStatusResponse) -> bytes:
 
 
 def get_signed_bytes(network: Network, epoch: int, claim: bytes) -> bytes:
-    return network.get_domain("morrow/v1/claim") + encode_integer(epoch, 8) + claim
+    domain = network.get_domain("morrow/v1/claim", network.trust.generation)
+    return domain + encode_integer(epoch, 8) + claim
 
 
 def is_validly_signed(network: Network, claim: bytes, signed: proto.ClaimSignature) -> bool:

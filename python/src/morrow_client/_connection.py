@@ -25,6 +25,7 @@ from .receipt import Receipt
 from .transfer import Transfer
 
 SERVICE_PATH = "/morrow.v1.Validator/"
+_MEMBERSHIP_PATH = "/morrow.v1.Membership/"
 _MAX_RESPONSE_BYTES = 2 * 1024 * 1024
 # For a result or a status, of which thousands can await the caller. A receipt has under 6 KiB.
 _MAX_SHORT_RESPONSE_BYTES = 16 * 1024
@@ -111,17 +112,36 @@ class Connection:
         future.add_done_callback(lambda _: self._record_completion(future.code()))
         return future
 
-    def fetch_handover(self, timeout_s: float) -> bytes:
-        """Returns the validator's latest handover, unverified."""
+    def fetch_handover(self, timeout_s: float, epoch: int | None = None) -> bytes:
+        """Returns the validator's handover into `epoch`, or else its latest, unverified."""
+        request = proto.GetHandoverRequest(epoch=epoch).SerializeToString()
+        response = self._call_separately(_MEMBERSHIP_PATH + "GetHandover", request, timeout_s)
+        return proto.GetHandoverResponse.FromString(response).handover
+
+    def fetch_generation(self, timeout_s: float, after_ms: int) -> bytes:
+        """Returns the validator's first generation that is later than `after_ms`, unverified."""
+        request = proto.GetGenerationRequest(after_ms=after_ms).SerializeToString()
+        response = self._call_separately(_MEMBERSHIP_PATH + "GetGeneration", request, timeout_s)
+        return proto.GetGenerationResponse.FromString(response).generation
+
+    def fetch_status(self, timeout_s: float) -> proto.GetStatusResponse:
+        """Reaches a restarted validator even while the shared channel waits to reconnect."""
+        try:
+            response = get_response(self.start_call("GetStatus", b"", timeout_s))
+        except grpc.RpcError as error:
+            if error.code() in SILENCE_CODES:
+                raise
+            response = self._call_separately(SERVICE_PATH + "GetStatus", b"", timeout_s)
+        return proto.GetStatusResponse.FromString(response)
+
+    def _call_separately(self, path: str, request: bytes, timeout_s: float) -> bytes:
         channel = self.open_channel()
         try:
             with self._lock:
                 self.check_open()
-                method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(
-                    "/morrow.v1.Membership/GetHandover"
-                )
-                call = method.future(b"", timeout=timeout_s)
-            return proto.GetHandoverResponse.FromString(get_response(call)).handover
+                method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(path)
+                call = method.future(request, timeout=timeout_s)
+            return get_response(call)
         finally:
             self.close_channel(channel)
 

@@ -10,14 +10,15 @@ from typing import Generic
 import grpc
 from google.protobuf.message import DecodeError
 
-from ._connection import SILENCE_CODES, Connection, describe_error, get_response
+from ._connection import SILENCE_CODES, Connection, decode_certified, describe_error, get_response
 from ._epoch_proof import EpochProver
 from ._proto import morrow_pb2 as proto
 from ._request_queue import MAX_PENDING_REQUESTS, RequestQueue
 from ._requests import Request, Result, RetryAction
 from ._server_user import ServerUserError
 from .errors import FormatError, ProofError
-from .outcome import Acknowledged, Conflict, Found, NotYetKnown, Unknown, UnknownCause
+from .outcome import NotYetKnown, Unknown, UnknownCause
+from .trust import VIEW_BITS
 
 _MIN_LOOKUP_TIMEOUT_S = 10.0
 # Bounds the time for which starting requests delays the handling of answers.
@@ -34,16 +35,12 @@ _FALSE_ANSWER_SUSPENSION_S = 300.0
 _FAN_OUT_PER_FAILURE = 3
 # In attempt timeouts. Failures that together took less, such as one prompt `busy`, add none.
 _FAN_OUT_DELAY_FACTOR = 1 / 6
-_UNCONFIRMED_BRANCH_REASON = (
-    "too few listed nodes confirm that no recovery has abandoned the block of its receipt; "
-    "to accept this node's log, list it alone"
-)
 
 
 @dataclass(frozen=True)
 class _Call:
     # A plain `Future` is the proof of the current epoch, which is the last step of an expiry,
-    # or the check of a receipt's branch, or holds the reason why no call was made.
+    # or the check of a receipt's key and generation, or holds the reason why no call was made.
     future: "grpc.Future[bytes] | Future[bool]"
     started_at: float
     # If set, this answer depends on the call: the proof, or the trusted validator's identity.
@@ -58,8 +55,8 @@ class Pending(Generic[Result]):
     request: Request[Result]
     started_at: float
     calls: dict[Connection, _Call] = field(default_factory=dict)
-    # The results whose receipts await the check of their branch, by source.
-    unchecked: dict[Connection, Result] = field(default_factory=dict)
+    # The answers whose receipts await a group key or a generation check, by source.
+    unchecked: dict[Connection, proto.TransferResult] = field(default_factory=dict)
     excluded: set[Connection] = field(default_factory=set)
     retry_at: dict[Connection, float] = field(default_factory=dict)
     retry_count: int = 0
@@ -163,13 +160,12 @@ class Dispatcher(Generic[Result]):
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
         try:
             if connection in pending.unchecked:
-                action = self._finish_branch_check(pending, connection, call)
-            elif (answer := self._read_answer(pending, connection, call, now)) is None:
-                return
+                action = self._finish_receipt_check(pending, connection, call)
             else:
-                action = request.handle_answer(connection.index, answer)
-                if self._start_branch_check(pending, connection, call):
+                answer = self._read_answer(pending, connection, call, now)
+                if answer is None or self._start_receipt_check(pending, connection, call, answer):
                     return
+                action = request.handle_answer(connection.index, answer)
             if self._needs_another_proof(call):
                 action = RetryAction.RETRY_LATER
             # A refusal takes one round trip. A late one holds a transfer as silence does.
@@ -208,29 +204,34 @@ class Dispatcher(Generic[Result]):
         if action is RetryAction.EXCLUDE_AND_SUSPEND:
             self._suspend_connection(connection, now)
 
-    def _start_branch_check(
-        self, pending: Pending[Result], connection: Connection, call: _Call
+    def _start_receipt_check(
+        self,
+        pending: Pending[Result],
+        connection: Connection,
+        call: _Call,
+        answer: proto.TransferResult,
     ) -> bool:
-        """Withholds a result whose receipt may be abandoned, and returns whether it has done so."""
-        result, checker = pending.request.result, self._epochs.receipt_branches
-        if not isinstance(result, Acknowledged | Conflict | Found):
+        """Withholds a receipt that is old or of an unknown epoch. Returns whether it did."""
+        if (kind := answer.WhichOneof("result")) not in ("receipt", "conflict"):
             return False
-        if checker.is_known_current(header := result.receipt.certified.header):
+        header = (answer.receipt if kind == "receipt" else answer.conflict).certified
+        checker, trust = self._epochs.generation_check, self._epochs.membership.network.trust
+        if header.view >> VIEW_BITS <= trust.epoch and checker.is_known_current(
+            header.timestamp_ms
+        ):
             return False
-        pending.unchecked[connection], pending.request.result = result, None
-        check = _Call(checker.start_check(connection, header), call.started_at)
-        self._add_call(pending, connection, check)
+        future = checker.start_receipt_check(connection, decode_certified(header))
+        pending.unchecked[connection] = answer
+        self._add_call(pending, connection, _Call(future, call.started_at))
         return True
 
-    def _finish_branch_check(
+    def _finish_receipt_check(
         self, pending: Pending[Result], connection: Connection, call: _Call
     ) -> RetryAction:
-        """Raises `ProofError` if a recovery has abandoned the receipt."""
-        result = pending.unchecked.pop(connection)
+        answer = pending.unchecked.pop(connection)
         if call.future.result():
-            pending.request.result = result
-            return RetryAction.EXCLUDE
-        detail = f"{connection.url}: {_UNCONFIRMED_BRANCH_REASON}"
+            return pending.request.handle_answer(connection.index, answer)
+        detail = f"{connection.url}: it does not prove the group key of its receipt"
         pending.request.last_failure = Unknown(UnknownCause.NO_ANSWER, detail)
         return RetryAction.RETRY_LATER
 
@@ -279,6 +280,8 @@ class Dispatcher(Generic[Result]):
 
     def _advance_request(self, pending: Pending[Result]) -> None:
         request, now = pending.request, time.monotonic()
+        if (error := self._epochs.membership.stop_error) is not None:
+            return self._finish_request(pending, request.get_stopped_result(error), now)
         # The denials of lagging validators must not overtake a receipt that is being checked.
         awaits_check = pending.unchecked and isinstance(request.result, NotYetKnown)
         if request.result is not None and not awaits_check:

@@ -92,7 +92,9 @@ class Record:
         self._fields: dict[str, object] = value
 
     @classmethod
-    def parse(cls, name: str, text: str, required: str, extension: str = "") -> "Record":
+    def parse(
+        cls, name: str, text: str, required: str, extension: str = "", optional: str = ""
+    ) -> "Record":
         """Parses a file's top-level object, which also has `format_version`.
 
         A file has the field `extension` exactly if it is of the second version.
@@ -101,7 +103,7 @@ class Record:
             value = json.loads(text.removeprefix("\ufeff"), object_pairs_hook=_build_object)
         except (ValueError, RecursionError) as error:
             raise FormatError(f"{name} is not valid JSON: {error}") from None
-        record = cls(name, value, f"format_version {required}", extension)
+        record = cls(name, value, f"format_version {required}", f"{extension} {optional}")
         expected = FORMAT_VERSION + record.has_field(extension)
         if (version := record.get_integer("format_version", 32)) != expected:
             raise FormatError(f"{name}.format_version is {version}, expected {expected}")

@@ -12,13 +12,14 @@ from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 
-from ._branch_survey import BranchSurvey
 from ._claims import encode_status_claim, is_validly_signed
 from ._connection import Connection, get_response
+from ._generation_check import GenerationCheck
+from ._group_keys import fetch_latest_handover
 from ._hedging import FETCH_ERRORS, start_thread
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
-from ._receipt_branch import ReceiptBranchChecker
+from .errors import ProofError
 from .network import get_fault_count
 
 _OBSERVER_INDEX = 2**32 - 1
@@ -38,8 +39,7 @@ class EpochProver:
 
     def __init__(self, membership: Membership, connections: Sequence[Connection]) -> None:
         self.membership = membership
-        self.branch_survey = BranchSurvey(membership, connections)
-        self.receipt_branches = ReceiptBranchChecker(membership, self.branch_survey, connections)
+        self.generation_check = GenerationCheck(membership, connections)
         self._connections = connections
         self._lock = threading.Lock()
         self._proof_lock = threading.Lock()
@@ -69,14 +69,7 @@ class EpochProver:
             time.sleep(max(0, self._started_at + _MIN_PROOF_INTERVAL_S - time.monotonic()))
             with self._lock:
                 self._next_proof, self._started_at = None, time.monotonic()
-            has_quorum = self._wait_for_quorum()
-            if not self.membership.needs_survey:
-                return has_quorum
-            # Honest members of the current epoch can also be a quorum of an abandoned one.
-            if (recoveries := self.branch_survey.confirm_height(0)) is None:
-                return False
-            is_abandoned = self.membership.apply_recoveries(recoveries)
-            return self._wait_for_quorum() if is_abandoned else has_quorum
+            return self._wait_for_quorum()
 
     def _wait_for_quorum(self) -> bool:
         # Just after a handover, the first quorum to answer may consist of members that hide it or
@@ -112,7 +105,7 @@ class EpochProver:
                 ready.add(status.signature.identity)
             elif not is_observer and not latest.has_departed(connection.index):
                 others.add(connection)
-        return len(ready) >= max(
+        return self.membership.knows_current_members() and len(ready) >= max(
             _get_quorum(len(identities)),
             _get_quorum(len(ready) + len(others & awaited)),
             get_fault_count(len(ready) + len(others)) + 1,
@@ -137,20 +130,15 @@ class EpochProver:
             status.ClearField("signature")
         if (epoch := max(status.epoch, status.signature.epoch)) > self.membership.latest.epoch:
             self._fetch_handover(connection, epoch)
-        # After a recovery, a ready member can be in an earlier epoch, or in another of that number.
-        latest = self.membership.latest
-        is_equal = (status.epoch, list(status.members)) == (latest.epoch, list(latest.identities))
-        if not is_equal or status.signature.identity not in latest.identities.values():
-            self.membership.needs_survey |= status.is_ready and latest.epoch > 0
         return status
 
     def _fetch_handover(self, connection: Connection, min_epoch: int) -> None:
         has_lock = self._fetch_lock.acquire(timeout=_FETCH_HEDGE_DELAY_S)
         try:
             if min_epoch > self.membership.latest.epoch:
-                self.membership.apply_handover(
-                    connection.fetch_handover(_CALL_TIMEOUT_S), min_epoch
-                )
+                fetch_latest_handover(self.membership, connection)
+            if min_epoch > self.membership.latest.epoch:
+                raise ProofError(f"the validator does not prove its epoch {min_epoch}")
         finally:
             if has_lock:
                 self._fetch_lock.release()

@@ -2,15 +2,12 @@
 
 import copy
 import logging
-import math
 import time
 from collections.abc import Generator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 
 from ._block_stream import BlockStream, RefusedError, StreamError, iter_open_streams
-from ._branch_survey import get_block_age_s
-from ._branches import excludes_block
 from ._connection import Connection
 from ._epoch_proof import EpochProver
 from ._lag_probe import LagProbe
@@ -21,7 +18,6 @@ from .errors import UnavailableError
 
 _LOGGER = logging.getLogger("morrow_client")
 _RETRY_DELAY_S = 0.25
-_SURVEY_RETRY_DELAY_S = 0.5
 
 
 @dataclass
@@ -46,9 +42,7 @@ class Follower:
         unavailable_timeout_s: float,
     ) -> None:
         self._epochs = epochs
-        self._branch_survey = epochs.branch_survey
-        # When the latest block was found to be on the current branch.
-        self._confirmed_at = -math.inf
+        self._generation_check = epochs.generation_check
         # In the order of their next turns, so the validator in use is last.
         self._connections = list(connections)
         self._chain = ChainVerifier(epochs.membership.network, from_height)
@@ -62,7 +56,7 @@ class Follower:
         # rate, or the follower would never catch up.
         self._catch_up_lag_s = 0.0
         self._previous_timestamp_ms = 0
-        self._lag_probe = LagProbe(epochs.membership.network)
+        self._lag_probe = LagProbe(epochs.membership)
         self._failures = _Failures()
 
     def iter_blocks(self) -> Generator[Block, None, None]:
@@ -78,53 +72,27 @@ class Follower:
 
     def _read_block(self) -> Block:
         self._failures = _Failures()
-        while True:
-            started_at = time.monotonic()
+        started_at = time.monotonic()
+        try:
             block, received_at = self._receive_block(started_at), time.monotonic()
-            if self._check_branch(block):
-                self._confirmed_at = time.monotonic()
-                self._record_block(block, started_at, received_at)
-                return block
-            connection = self._readers[0].stream.connection
-            keep_readers(self._readers, [])
-            self._move_to_end(connection)
-            self._confirmed_at = -math.inf
-            self._handle_failure(connection, RefusedError("a recovery has abandoned its block"))
-
-    def _check_branch(self, block: Block) -> bool:
-        """Returns whether `block` is on the current branch, once the listed nodes decide that.
-
-        No recovery can have gone unnoticed while new blocks arrive without a pause.
-        """
-        (reader,), height, started_at = self._readers, block.header.height, time.monotonic()
-        unchecked_s = max(started_at - self._confirmed_at, get_block_age_s(block.header))
-        if unchecked_s <= self._branch_survey.get_lifetime_s():
-            return True
-        has_warned = False
-        while (recoveries := self._branch_survey.confirm_height(height)) is None:
-            message = (
-                f"{reader.stream.connection.url} sent block {height}, but too few listed nodes "
-                "confirm that no recovery has abandoned it; "
-                "to accept this node's log, list it alone"
-            )
-            if time.monotonic() - started_at >= self._unavailable_timeout_s:
-                raise UnavailableError(message)
-            if not has_warned:
-                has_warned = True
-                _LOGGER.warning("%s", message)
-            time.sleep(_SURVEY_RETRY_DELAY_S)
-            reader.stream.connection.check_open()
-        return not excludes_block(recoveries, height, reader.recoveries)
+        except UnavailableError:
+            self._generation_check.check_generation()
+            raise
+        self._generation_check.check_block(block.header.timestamp_ms)
+        self._record_block(block, started_at, received_at)
+        return block
 
     def _receive_block(self, started_at: float) -> Block:
-        height, network = self._chain.next_height, self._epochs.membership.network
+        height, membership = self._chain.next_height, self._epochs.membership
         if self._lag_s >= self._get_stall_timeout_s() or self._lag_probe.poll_is_behind(height):
             _LOGGER.info("%s is too slow at height %d", self._connections[-1].url, height)
             keep_readers(self._readers, [])
         request = proto.StreamBlocksRequest(from_height=height, to_height=self._to_height)
         race = StreamRace(
             self._readers,
-            lambda connection: BlockReader(BlockStream(connection, request), self._chain, network),
+            lambda connection: BlockReader(
+                BlockStream(connection, request), self._chain, membership
+            ),
             self._handle_failure,
         )
         overdue_at = started_at + self._get_stall_timeout_s()
@@ -135,7 +103,7 @@ class Follower:
                 while block is None and (stream := next(streams, None)):
                     # Those that it overtook keep their turns, so that answering first starves none.
                     self._move_to_end(stream.connection)
-                    self._readers.append(BlockReader(stream, self._chain, network))
+                    self._readers.append(BlockReader(stream, self._chain, membership))
                     block = self._use_streams(race, overdue_at)
         return block
 
@@ -143,6 +111,7 @@ class Follower:
         """Returns `None` once no stream is left."""
         block, failures = race.read_streams(overdue_at), self._failures
         while block is None and self._readers:
+            self._generation_check.poll_nodes()
             sources = [it for it in self._connections if it not in failures.refused_by]
             if (block := race.run_round(sources, self._get_stall_timeout_s())) or not self._readers:
                 break
@@ -163,6 +132,7 @@ class Follower:
         self._connections.append(connection)
 
     def _handle_failure(self, connection: Connection, error: StreamError) -> None:
+        self._generation_check.poll_nodes()
         failures, validator_count, now = self._failures, len(self._connections), time.monotonic()
         failures.description = f"height {self._chain.next_height} from {connection.url}: {error}"
         failures.failed_in_round.add(connection)

@@ -12,12 +12,12 @@ from contextlib import suppress
 from ._block_time import fetch_header
 from ._connection import Connection
 from ._hedging import FETCH_ERRORS
-from .network import Network
+from ._membership import Membership
 
 
 class LagProbe:
-    def __init__(self, network: Network) -> None:
-        self._network = network
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
         # The number of blocks in one stall timeout, at the latest probe.
         self._max_lag_blocks = 0
         self._probe_count = 0
@@ -45,5 +45,5 @@ class LagProbe:
 
     def _request_header(self, connection: Connection, height: int, timeout_s: float) -> None:
         with suppress(*FETCH_ERRORS):
-            header = fetch_header(self._network, connection, height, timeout_s)
+            header = fetch_header(self._membership, connection, height, timeout_s)
             self._proven_height = header.height

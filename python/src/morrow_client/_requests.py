@@ -10,7 +10,7 @@ from ._claims import encode_expiry_claim, is_validly_signed
 from ._connection import decode_receipt
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
-from .errors import ProofError
+from .errors import ProofError, StoppedError
 from .outcome import (
     Acknowledged,
     Conflict,
@@ -71,6 +71,10 @@ class Request(ABC, Generic[Result]):
     @abstractmethod
     def get_fallback_result(self) -> Result:
         """Returns the result after the timeout, or once no validator is left to ask."""
+
+    @abstractmethod
+    def get_stopped_result(self, error: StoppedError) -> Result:
+        """Returns the result once the client has stopped."""
 
     @abstractmethod
     def confirm_expiry(self) -> None:
@@ -154,6 +158,9 @@ class Submission(Request[Outcome]):
                 return self._handle_refusal(answer)
         return RetryAction.EXCLUDE
 
+    def get_stopped_result(self, error: StoppedError) -> Outcome:
+        return Unknown(UnknownCause.STOPPED, str(error))
+
     def get_fallback_result(self) -> Outcome:
         return self.last_failure
 
@@ -194,6 +201,9 @@ class ReceiptLookup(Request[Lookup]):
             case _:
                 return self._handle_refusal(answer)
         return RetryAction.EXCLUDE
+
+    def get_stopped_result(self, error: StoppedError) -> Lookup:
+        return Unknown(UnknownCause.STOPPED, str(error))
 
     def get_fallback_result(self) -> Lookup:
         return NotYetKnown() if self._not_yet_known_count else self.last_failure

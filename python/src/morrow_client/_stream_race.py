@@ -14,13 +14,13 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from ._block_stream import BlockStream, RefusedError, StreamError, convert_error
-from ._branches import Recoveries, decode_recoveries
 from ._connection import Connection, decode_certified
+from ._group_keys import fetch_missing_keys
 from ._hedging import start_thread
+from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .chain import Block, ChainVerifier
 from .errors import FormatError, ProofError
-from .network import Network
 
 # The challengers in one round while some source is untried, and afterwards, as in an outage.
 _MAX_FIRST_PASS_CHALLENGERS = 8
@@ -37,44 +37,49 @@ _MAX_BACKOFF_FACTOR = 16
 class BlockReader:
     """One source's stream, with its part of the next block."""
 
-    def __init__(self, stream: BlockStream, chain: ChainVerifier, network: Network) -> None:
-        self._network = network
+    def __init__(self, stream: BlockStream, chain: ChainVerifier, membership: Membership) -> None:
+        self._membership = membership
         self.stream = stream
         self.chain = copy.copy(chain)
         self.chain.discard_partial_block()
-        # Those that the latest block certifies.
-        self.recoveries: Recoveries = ()
         # The bytes of transfers in the current round.
         self.byte_count = 0
         # The time of the latest chunk, or else of the request.
         self.active_at = time.monotonic()
         # Whether the source may not even have accepted the request.
         self.is_opening = False
-        self._message: Future[bytes | None] | None = None
+        self._message: Future[proto.BlockChunk] | None = None
 
-    def start_read(self) -> "Future[bytes | None]":
+    def start_read(self) -> "Future[proto.BlockChunk]":
         """gRPC has a deadline for a whole stream only, so another thread waits for the message."""
-        self._message = self._message or start_thread(lambda: next(self.stream.call, None))
+        self._message = self._message or start_thread(self._receive_chunk)
         return self._message
 
     def finish_read(self) -> Block | None:
         """Returns the block that the chunk completes, if any, or raises `StreamError`."""
         message, self._message = self.start_read(), None
         try:
-            if (data := message.result()) is None:
-                raise StreamError("the validator ended the stream")
-            chunk = proto.BlockChunk.FromString(data)
+            chunk = message.result()
             self.byte_count += len(transfers := chunk.transfers)
             self.active_at, self.is_opening = time.monotonic(), False
             certified = decode_certified(chunk.certified)
+            block = self.chain.handle_chunk(certified, chunk.first_position, transfers)
             if chunk.first_position == 0:
-                header, lane_indexes = certified.header, chunk.lane_indexes
-                self.recoveries = decode_recoveries(self._network, header, lane_indexes)
-            return self.chain.handle_chunk(certified, chunk.first_position, transfers)
+                self._membership.check_recoveries(certified.header, chunk.lane_indexes)
+            return block
         except grpc.RpcError as error:
             raise convert_error(error) from None
         except (DecodeError, FormatError, ProofError) as error:
             raise RefusedError(str(error)) from None
+
+    def _receive_chunk(self) -> proto.BlockChunk:
+        if (data := next(self.stream.call, None)) is None:
+            raise StreamError("the validator ended the stream")
+        chunk = proto.BlockChunk.FromString(data)
+        certified = decode_certified(chunk.certified)
+        if not fetch_missing_keys(self._membership, self.stream.connection, certified):
+            raise StreamError(f"it does not prove the group key of epoch {certified.header.epoch}")
+        return chunk
 
 
 class StreamRace:

@@ -3,6 +3,7 @@
 import random
 import time
 from collections.abc import Generator, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 from uuid import UUID
@@ -20,10 +21,10 @@ from ._router import Router
 from ._submit_dispatcher import SubmitDispatcher, get_attempt_timeout_s
 from ._tls_keys import check_key_types
 from .chain import Block
-from .errors import FormatError
+from .errors import FormatError, StoppedError
 from .network import Network
 from .nodes import Node, load_nodes
-from .outcome import Expired, Lookup, Outcome
+from .outcome import Expired, Lookup, Outcome, Unknown, UnknownCause
 from .transfer import Transfer, check_transfer_id, generate_transfer_id
 
 
@@ -55,7 +56,7 @@ class Client:
         shuffled.sort(key=lambda node: (node.index != preferred, node.index != trusted))
         self._connections = [Connection(node, network.id) for node in shuffled]
         self._epochs = EpochProver(self._membership, self._connections)
-        self._block_time = BlockTimeCache(network, self._connections)
+        self._block_time = BlockTimeCache(self._membership, self._connections)
         self._sheds_overload = sheds_overload
         delay_bound_s = network.parameters.delay_bound_ms / 1000
         self._router = Router(len(nodes), delay_bound_s, get_attempt_timeout_s(network.parameters))
@@ -108,8 +109,10 @@ class Client:
     ) -> list[Outcome]:
         """Submits up to 4,096 transfers at once, and returns one outcome each, in their order.
 
-        The log may order them differently. `timeout_s` applies to each transfer.
+        The log may order them differently. `timeout_s` applies to each transfer. If the client
+        stops, the pending transfers end as `Unknown`, and later calls raise `StoppedError`.
         """
+        self._membership.require_running()
         dispatcher = SubmitDispatcher(
             self._connections,
             self._epochs,
@@ -130,6 +133,7 @@ class Client:
         pairs = zip(creation_times, outcomes, strict=True)
         if expired_times := [it for it, outcome in pairs if isinstance(outcome, Expired)]:
             self._block_time.record_expiry(max(expired_times))
+        self._check_unconfirmed_expiries(outcomes)
         return outcomes
 
     def get_receipt(
@@ -146,7 +150,16 @@ class Client:
         lookup = ReceiptLookup(
             self._membership, self._trusted, sender, check_transfer_id(transfer_id)
         )
-        return dispatcher.run_requests([lookup])[0]
+        results = dispatcher.run_requests([lookup])
+        self._check_unconfirmed_expiries(results)
+        self._membership.require_running()
+        return results[0]
+
+    def _check_unconfirmed_expiries(self, results: Sequence[Outcome | Lookup]) -> None:
+        """No claim of a later generation verifies, so its expiries look unconfirmed."""
+        if Unknown(UnknownCause.UNCONFIRMED_EXPIRY) in results:
+            with suppress(StoppedError):
+                self._epochs.generation_check.check_generation()
 
     def follow(
         self,
@@ -158,8 +171,8 @@ class Client:
         """Yields each durable block once, in order and verified, running on into live ones.
 
         It raises `UnavailableError` if every validator refuses a block, or if for
-        `unavailable_timeout_s` none has offered a stream, or too few have confirmed that no
-        recovery has abandoned the block. Waiting for a block that does not exist yet is no error.
+        `unavailable_timeout_s` none has offered a stream. Waiting for a block that does not exist
+        yet is no error. It raises `StoppedError` if the genesis file must be replaced.
         """
         check_integer("from_height", from_height, 64)
         if to_height is not None:

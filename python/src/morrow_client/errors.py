@@ -15,3 +15,28 @@ class ProofError(MorrowError):
 
 class UnavailableError(MorrowError):
     """No validator serves the requested block."""
+
+
+class UnknownKeyError(ProofError):
+    """A certificate is of a later epoch, whose group key the genesis file may lack."""
+
+
+class StoppedError(MorrowError):
+    """Blocks that verify under this genesis file may not be in the log. It needs replacing."""
+
+
+class GenerationEndedError(StoppedError):
+    """A quorum of admins has withdrawn the blocks above `kept_height`."""
+
+    def __init__(self, kept_height: int, next_generation: bytes) -> None:
+        super().__init__(kept_height, next_generation)
+        self.kept_height = kept_height
+        self.next_generation = next_generation
+
+    def __str__(self) -> str:
+        return (
+            f"the generation ended at height {self.kept_height}: the network's admins have "
+            f"withdrawn every later block, and started generation {self.next_generation.hex()}. "
+            "Confirm that id with them, run `morrow genesis update --accept-generation ID`, "
+            "and start again"
+        )

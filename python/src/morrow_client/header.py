@@ -6,8 +6,9 @@ from typing import Self
 
 from . import _bls
 from ._encoding import Record, check_bytes, check_integer, encode_integer, hash_value
-from .errors import ProofError
+from .errors import ProofError, UnknownKeyError
 from .network import Network
+from .trust import VIEW_BITS, SegmentBound
 
 _LAYOUT = struct.Struct("<QQQ32s32sQIQ32s32s")
 HEADER_BYTES = _LAYOUT.size
@@ -49,6 +50,11 @@ class Header:
         """Reads the canonical encoding."""
         return cls(*_LAYOUT.unpack(check_bytes("header", data, HEADER_BYTES)))
 
+    @property
+    def epoch(self) -> int:
+        """The block's epoch. A handover has the epoch that it starts."""
+        return self.view >> VIEW_BITS
+
     def encode(self) -> bytes:
         """Returns the canonical encoding."""
         return _LAYOUT.pack(*(getattr(self, name) for name in HEADER_FIELD_NAMES))
@@ -60,7 +66,8 @@ class Header:
     def get_signed_bytes(self, network: Network) -> bytes:
         """Returns the message that the durability certificate signs."""
         subject = _STORED_VOTE_TAG + encode_integer(self.height, 8) + self.compute_digest()
-        return network.get_domain("morrow/v1/vote") + subject
+        generation = network.trust.get_row(self.height).generation
+        return network.get_domain("morrow/v1/vote", generation) + subject
 
     def to_dict(self) -> dict[str, int | str]:
         """Returns the JSON form."""
@@ -100,10 +107,22 @@ class CertifiedHeader:
         check_bytes("certificate", self.certificate, 48)
 
     def verify(self, network: Network) -> None:
-        """Raises `ProofError` unless the certificate is valid."""
-        message = self.header.get_signed_bytes(network)
-        if not _bls.verify_signature(network.group_key, message, self.certificate):
+        """Raises `ProofError` unless the generation and the key of its height have certified it."""
+        header, trust = self.header, network.trust
+        row, message = trust.get_row(header.height), header.get_signed_bytes(network)
+        if not _bls.verify_signature(row.group_key, message, self.certificate):
+            problem = f"the certificate of height {header.height} is not valid"
+            if row == trust.rows[-1] and header.epoch > trust.epoch:
+                raise UnknownKeyError(
+                    f"{problem} under the known group keys, and its epoch {header.epoch} may have "
+                    "a newer key; run `morrow genesis update`"
+                )
+            raise ProofError(f"{problem} for this network")
+        if trust.excludes_block(SegmentBound(header.height, header.view, header.timestamp_ms)):
             raise ProofError(
-                f"the certificate of height {self.header.height} is not valid for this network"
+                f"a later generation or key excludes block {header.height} from the log"
             )
-        network.verified_time.record_timestamp(self.header.timestamp_ms)
+        # A handover has the first view of its epoch, but the key of the previous one.
+        if header.view > header.epoch << VIEW_BITS:
+            trust.record_epoch(row, header.epoch)
+        network.verified_time.record_timestamp(header.timestamp_ms)

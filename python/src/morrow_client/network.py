@@ -14,6 +14,7 @@ from ._encoding import (
     read_text_file,
 )
 from .errors import FormatError
+from .trust import TrustRow, TrustTable, read_rows
 
 _EPOCH = 0
 _VALIDATOR_COUNT_RANGE = (4, 300)
@@ -65,6 +66,13 @@ class Network:
     verified_time: VerifiedTime = field(
         default_factory=VerifiedTime, init=False, repr=False, compare=False
     )
+    # The rows in the genesis file. `trust` also has the first row, and the keys learned since.
+    later_rows: tuple[TrustRow, ...] = field(default=(), repr=False)
+    trust: TrustTable = field(init=False, repr=False, compare=False)
+
+    def __post_init__(self) -> None:
+        rows = (TrustRow(1, self.id, self.group_key), *self.later_rows)
+        object.__setattr__(self, "trust", TrustTable(rows))
 
     @classmethod
     def load(cls, path: StrPath) -> Self:
@@ -75,7 +83,7 @@ class Network:
     def parse(cls, text: str) -> Self:
         """Validates the text of a genesis file, or raises `FormatError`."""
         fields = "key_origin transcript parameters validators threshold initial_seed"
-        genesis = Record.parse("genesis", text, fields, "lanes")
+        genesis = Record.parse("genesis", text, fields, "lanes", "trust generations")
         if (origin := genesis.get_text("key_origin")) not in _KEY_ORIGINS:
             raise FormatError(f"genesis.key_origin is {origin!r}, expected one of {_KEY_ORIGINS}")
         parameters = _read_parameters(genesis)
@@ -104,6 +112,7 @@ class Network:
             Parameters(**parameters),
             identities,
             is_development=origin == "dealer",
+            later_rows=read_rows(genesis),
         )
 
     @property
@@ -111,9 +120,9 @@ class Network:
         """f + 1: the size of the smallest set that must contain an honest validator."""
         return get_fault_count(self.validator_count) + 1
 
-    def get_domain(self, kind: str) -> bytes:
-        """Returns the prefix of every signed message of `kind`."""
-        return encode_text(kind) + self.id + encode_integer(_EPOCH, 8)
+    def get_domain(self, kind: str, generation: bytes | None = None) -> bytes:
+        """Returns the prefix of every signed message of `kind`. A transfer has no `generation`."""
+        return encode_text(kind) + (generation or self.id) + encode_integer(_EPOCH, 8)
 
 
 def get_fault_count(validator_count: int) -> int:

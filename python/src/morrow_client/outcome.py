@@ -15,6 +15,7 @@ class UnknownCause(StrEnum):
     BUSY = "busy"
     PRUNED = "pruned"
     UNCONFIRMED_EXPIRY = "unconfirmed-expiry"
+    STOPPED = "stopped"
 
 
 @dataclass(frozen=True)

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_client::{BranchSurvey, Client, ClientConfig, ClientError, Connector, NodeList};
-use morrow_types::{Configuration, Genesis, Handover, Height, LogVerifier};
+use morrow_client::{Client, ClientConfig, ClientError, Connector, NodeList};
+use morrow_types::{Configuration, Genesis, Handover, LogVerifier};
 
 /// How long to wait for each further answer once enough validators have answered.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,8 +54,7 @@ impl RunningNetwork {
         Ok(handovers.into_iter().max_by_key(|it| it.get_epoch()))
     }
 
-    /// Returns each validator's handover into `epoch`, or without it the latest one. If they differ,
-    /// it leaves out those that a recovery has abandoned, and fails if the nodes cannot settle that.
+    /// Returns each validator's handover into `epoch`, or without it the latest one.
     pub(super) fn fetch_handovers(&self, epoch: Option<u64>) -> Result<Vec<Arc<Handover>>> {
         let network = self.genesis.to_network();
         let answers = self.call_validators(async |connector| {
@@ -63,23 +62,7 @@ impl RunningNetwork {
                 .get_handover(epoch, &network, &self.verifier)
                 .await
         })?;
-        let are_equal = answers.iter().all(|answer| *answer == answers[0]);
-        let mut handovers = Vec::from_iter(answers.into_iter().flatten());
-        if !are_equal {
-            let verifier = Arc::new(LogVerifier::new(self.genesis.to_trust_table()?)?);
-            let survey = BranchSurvey::new(network, verifier, self.connectors.clone());
-            run_future(async {
-                anyhow::ensure!(
-                    survey.confirm_height(&network, Height(0)).await
-                        || !survey.has_disputed_handover(&handovers).await,
-                    "the listed nodes are on different branches, and none of those has a majority or a new block. Complete the recovery, or list more of the members"
-                );
-                Ok(())
-            })?;
-            let recoveries = survey.get_recoveries().unwrap_or_default();
-            handovers.retain(|handover| !handover.is_abandoned_by(&network, &recoveries));
-        }
-        Ok(handovers)
+        Ok(answers.into_iter().flatten().collect())
     }
 
     /// A validator can miss or conceal a handover, so only a quorum of the members can deny it.

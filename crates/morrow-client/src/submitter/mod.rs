@@ -34,7 +34,7 @@ use overload::{Backlog, LoadPauses};
 use routing::SendGroup;
 use timers::{Frontier, LatenessCounts};
 
-use crate::expiry::ExpiryRule;
+use crate::trust::ExpiryRule;
 use crate::{Outcome, ReceiptVerifier, UnknownCause};
 
 /// Something that happened outside the submitter.
@@ -274,6 +274,13 @@ impl<C> Submitter<C> {
     #[cfg(feature = "transport")]
     pub(crate) fn get_context_mut(&mut self, tag: u64) -> Option<&mut C> {
         Some(&mut self.pending.get_mut(&tag)?.context)
+    }
+
+    /// Ends every pending submission as unknown.
+    pub fn abort_submissions(&mut self, cause: UnknownCause) {
+        for tag in Vec::from_iter(self.pending.keys().copied()) {
+            self.finish(tag, Outcome::Unknown(cause));
+        }
     }
 
     fn with_verifier(

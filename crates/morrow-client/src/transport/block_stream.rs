@@ -1,6 +1,7 @@
 //! One source's stream of chunks, and the ways in which it fails.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
@@ -9,12 +10,13 @@ use morrow_types::BlockChunk;
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
 
+use super::epoch_tracker::EpochTracker;
 use super::{Connector, describe_error};
 use crate::{ChainVerifier, VerifiedBlock};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
-type Message = Result<proto::BlockChunk, Failure>;
+type Message = Result<BlockChunk, Failure>;
 
 /// Why a stream was abandoned.
 pub enum Failure {
@@ -72,6 +74,7 @@ impl FailureHistory {
 /// Returns once the source has accepted `request`, on a new connection.
 pub async fn request_blocks(
     connector: Connector,
+    epochs: Arc<EpochTracker>,
     request: proto::StreamBlocksRequest,
 ) -> Result<impl Stream<Item = Message>, Failure> {
     let response = timeout(
@@ -81,7 +84,24 @@ pub async fn request_blocks(
     .await;
     let response = response
         .map_err(|_| Failure::Unavailable(format!("no response within {OPEN_TIMEOUT:?}")))?;
-    Ok(response?.into_inner().map_err(Failure::from))
+    let messages = response?.into_inner().map_err(Failure::from);
+    let connector = Arc::new(connector);
+    Ok(messages.and_then(move |it| decode_chunk(connector.clone(), epochs.clone(), it)))
+}
+
+/// Runs inside the stream, so that a cancelled read loses no chunk while its key is fetched.
+async fn decode_chunk(
+    connector: Arc<Connector>,
+    epochs: Arc<EpochTracker>,
+    message: proto::BlockChunk,
+) -> Message {
+    let chunk =
+        BlockChunk::try_from(message).map_err(|error| Failure::Refused(error.to_string()))?;
+    let result = epochs
+        .fetch_missing_keys(&connector, &chunk.certified)
+        .await;
+    result.map_err(|error| Failure::Unavailable(error.to_string()))?;
+    Ok(chunk)
 }
 
 pub struct BlockStream {
@@ -115,10 +135,8 @@ impl BlockStream {
 
     /// Returns the block that the next chunk completes, if any. Cancelling it loses nothing.
     pub async fn receive_chunk(&mut self) -> Result<Option<VerifiedBlock>, Failure> {
-        let message = (self.messages.try_next().await?)
+        let chunk = (self.messages.try_next().await?)
             .ok_or_else(|| Failure::Unavailable("the validator ended the stream".to_owned()))?;
-        let chunk =
-            BlockChunk::try_from(message).map_err(|error| Failure::Refused(error.to_string()))?;
         self.byte_count += chunk.transfers.as_bytes().len();
         (self.active_at, self.is_opening) = (Instant::now(), false);
         (self.chain.handle_chunk(chunk)).map_err(|error| Failure::Refused(error.to_string()))

@@ -207,7 +207,7 @@ impl Client {
     }
 
     /// Returns the verifier of the network's certificates.
-    pub fn get_verifier(&self) -> &LogVerifier {
+    pub fn get_verifier(&self) -> &Arc<LogVerifier> {
         &self.shared.verifier
     }
 
@@ -306,16 +306,7 @@ impl Client {
 
     /// Follows the log, starting with the preferred validator.
     pub fn follow(&self, config: FollowConfig) -> Follower {
-        let Shared {
-            network,
-            verifier,
-            connectors,
-            ..
-        } = &*self.shared;
-        let connectors = connectors.iter().map(|(_, connector)| connector.clone());
-        let mut follower = Follower::new(*network, verifier.clone(), connectors.collect(), config);
-        follower.set_branch_survey(self.shared.epochs.branch_survey.clone());
-        follower
+        Follower::with_tracker(self.shared.epochs.clone(), config)
     }
 
     fn send_command(&self, command: Command) {

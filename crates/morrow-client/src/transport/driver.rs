@@ -158,7 +158,7 @@ impl Driver {
         mut events: mpsc::Receiver<StreamEvent>,
     ) {
         let (mut command_batch, mut event_batch) = (Vec::new(), Vec::new());
-        let mut is_open = true;
+        let (epochs, mut is_open) = (self.epochs.clone(), true);
         while is_open || self.get_pending_count() > 0 {
             let deadline = self.submitters.get_deadline();
             let wake_at = self.started_at + deadline.unwrap_or_default();
@@ -177,6 +177,7 @@ impl Driver {
                 Some((result, submissions)) = self.expiries.wait_for_proof() => {
                     self.finish_expiries(result, submissions);
                 }
+                _ = epochs.wait_until_stopped(), if self.get_pending_count() > 0 => self.abort_submissions(),
                 () = sleep_until(wake_at), if deadline.is_some() => {
                     // Heartbeats that have arrived must count before silence is judged.
                     for _ in 0..events.len() {
@@ -205,7 +206,12 @@ impl Driver {
                     claim_epoch: None,
                     has_trusted_claim: false,
                 };
-                self.start_submission(now, unix_ms, submission);
+                match self.epochs.require_running() {
+                    Ok(()) => self.start_submission(now, unix_ms, submission),
+                    Err(_) => {
+                        self.finish_submission(submission, Outcome::Unknown(UnknownCause::Stopped))
+                    }
+                }
             }
             Command::GetSnapshot(reply) => {
                 let mut statistics = Statistics::default();
@@ -245,6 +251,13 @@ impl Driver {
         (submission.completion.callback)(outcome, self.attempt_log.finish_trace(submission.tag));
     }
 
+    fn abort_submissions(&mut self) {
+        self.submitters.abort_submissions(UnknownCause::Stopped);
+        for submission in self.expiries.take_entries() {
+            self.finish_submission(submission, Outcome::Unknown(UnknownCause::Stopped));
+        }
+    }
+
     fn get_submission_deadline(&self, submission: &Submission) -> Instant {
         let timeout = self.timeout.unwrap_or(self.default_timeout);
         self.started_at + submission.submitted_at + timeout.min(MAX_PROOF_TIMEOUT)
@@ -277,7 +290,6 @@ impl Driver {
         }
     }
 
-    /// Compares no numbers, because a recovery can replace an epoch with another of the same number.
     fn is_entered_epoch(&self, configuration: Option<&Arc<Configuration>>) -> bool {
         configuration.map(Arc::as_ptr) == self.epoch.as_ref().map(Arc::as_ptr)
     }

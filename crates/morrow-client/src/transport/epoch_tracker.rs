@@ -5,24 +5,22 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
-use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES, proto};
+use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES};
 use morrow_crypto::PublicKey;
-use morrow_types::{BranchPosition, Configuration, Height, Network, ValidatorIndex, get_quorum};
+use morrow_types::{CertifiedHeader, Configuration, Height, Network, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use super::branch_survey::BranchSurvey;
+use super::generation_check::GenerationCheck;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
-use super::receipt_branch::ReceiptBranches;
-use super::status_quorum::{StatusQuorum, StatusReport};
 use super::target::Target;
 use super::{CALL_TIMEOUT, ClientError, Connector};
+use crate::trust::{StatusQuorum, StatusReport, TrustState};
 
 /// A proof calls every node, so one client starts at most ten a second.
 const MIN_PROOF_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,12 +37,8 @@ pub(super) struct EpochTracker {
     /// The index of each connector of `headers`.
     indexes: Vec<ValidatorIndex>,
     targets: OnceLock<Vec<Arc<Target>>>,
-    /// With the position of its handover. `None` until a node has provided genesis or a handover.
-    latest: Mutex<Option<(Arc<Configuration>, BranchPosition)>>,
-    pub branch_survey: Arc<BranchSurvey>,
-    pub receipt_branches: ReceiptBranches,
-    /// Whether a handover has arrived, or a member has contradicted `latest`, since the last survey.
-    needs_survey: AtomicBool,
+    trust: Mutex<TrustState>,
+    pub generation_check: GenerationCheck,
     fetch_lock: tokio::sync::Mutex<()>,
     /// The start and the result of the latest proof.
     proof: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
@@ -52,19 +46,12 @@ pub(super) struct EpochTracker {
 
 impl EpochTracker {
     pub fn new(headers: HeaderSource, indexes: Vec<ValidatorIndex>) -> Self {
-        let survey = BranchSurvey::new(
-            headers.network,
-            headers.verifier.clone(),
-            headers.connectors.clone(),
-        );
         Self {
-            branch_survey: Arc::new(survey),
-            receipt_branches: ReceiptBranches::default(),
-            needs_survey: AtomicBool::new(false),
+            trust: Mutex::new(TrustState::new(headers.network, headers.verifier.clone())),
+            generation_check: GenerationCheck::default(),
             headers,
             indexes,
             targets: OnceLock::new(),
-            latest: Mutex::default(),
             fetch_lock: Default::default(),
             proof: Default::default(),
         }
@@ -81,52 +68,18 @@ impl EpochTracker {
         })
     }
 
+    /// Returns the configuration whose members are believed.
     pub fn get_latest(&self) -> Option<Arc<Configuration>> {
-        Some(self.get_latest_with_height()?.0)
+        Some(self.lock_trust().get_current_epoch()?.configuration.clone())
     }
 
-    fn get_latest_with_height(&self) -> Option<(Arc<Configuration>, Height)> {
-        let latest = self.lock_latest();
-        let (configuration, handover) = latest.as_ref()?;
-        Some((configuration.clone(), handover.height))
-    }
-
-    /// First forgets a handover that a recovery has abandoned. Its certificate stays valid.
-    fn lock_latest(&self) -> MutexGuard<'_, Option<(Arc<Configuration>, BranchPosition)>> {
-        let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
-        latest.take_if(|(_, handover)| self.is_abandoned(handover));
-        latest
-    }
-
-    fn is_abandoned(&self, handover: &BranchPosition) -> bool {
-        (self.branch_survey.get_recoveries())
-            .is_some_and(|it| it.excludes_block(handover) && !it.is_branch_evicted(handover.height))
-    }
-
-    /// After a recovery, a ready member can be in an earlier epoch, or in another with the same number.
-    fn compare_members(&self, status: &proto::GetStatusResponse, identity: PublicKey) {
-        if let Some(latest) = self.get_latest().filter(|it| it.change.epoch > 0) {
-            let ids = latest.change.members.iter().map(|it| u32::from(it.id.0));
-            let is_equal = status.epoch == latest.change.epoch
-                && ids.eq(status.members.iter().copied())
-                && latest
-                    .change
-                    .members
-                    .iter()
-                    .any(|it| it.identity == identity);
-            (self.needs_survey).fetch_or(status.is_ready && !is_equal, Ordering::Relaxed);
-        }
+    pub fn lock_trust(&self) -> MutexGuard<'_, TrustState> {
+        self.trust.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns the network with the size and the parameters of the latest verified configuration.
     pub fn get_network(&self) -> Network {
-        let mut network = self.headers.network;
-        if let Some(latest) = self.get_latest() {
-            network.validator_count = latest.change.members.len();
-            network.quorum = get_quorum(network.validator_count);
-            network.parameters = latest.change.parameters;
-        }
-        network
+        self.lock_trust().get_network()
     }
 
     /// Returns the time without an answer to a unary call after which more validators are asked.
@@ -174,7 +127,7 @@ impl EpochTracker {
                 if let Some((started_at, _)) = previous {
                     sleep_until(*started_at + MIN_PROOF_INTERVAL).await;
                 }
-                let (started_at, result) = (Instant::now(), self.run_proof().await);
+                let (started_at, result) = (Instant::now(), self.wait_for_quorum().await);
                 *proof = Some((started_at, result.clone()));
                 result
             }
@@ -187,26 +140,6 @@ impl EpochTracker {
                 ClientError::UnknownEpoch(reason)
             }
         })
-    }
-
-    /// Honest members of the current epoch can also be a quorum of an abandoned one.
-    async fn run_proof(self: &Arc<Self>) -> Result<(), String> {
-        let result = self.wait_for_quorum().await;
-        if !self.needs_survey.load(Ordering::Relaxed) {
-            return result;
-        }
-        let (survey, network) = (&self.branch_survey, self.get_network());
-        let known_recoveries = survey.get_recoveries().unwrap_or_default();
-        if !Box::pin(survey.confirm_height(&network, Height(0))).await {
-            let reason = "too few nodes confirm that no recovery has abandoned the latest handover";
-            return result.and(Err(reason.to_owned()));
-        }
-        self.needs_survey.store(false, Ordering::Relaxed);
-        if survey.get_recoveries() == Some(known_recoveries) {
-            result
-        } else {
-            self.wait_for_quorum().await
-        }
     }
 
     async fn wait_for_quorum(self: &Arc<Self>) -> Result<(), String> {
@@ -267,12 +200,15 @@ impl EpochTracker {
                     }
                     () = sleep_until(deadline), if !quorum.is_complete => quorum.is_complete = true,
                 }
-                let result = match tracker.get_latest_with_height() {
+                let epoch = tracker.lock_trust().get_current_epoch().cloned();
+                let result = match epoch {
                     // This quorum need share no honest member with one of an earlier epoch.
-                    Some((latest, min_height)) => {
-                        (quorum.find_quorum_height(&latest.change)).map(|it| it.max(min_height))
-                    }
-                    None => Err("no validator has signed its status".to_owned()),
+                    Some(epoch) => (quorum.find_quorum_height(&epoch.configuration.change))
+                        .map(|height| height.max(epoch.handover_height)),
+                    None => Err(format!(
+                        "no validator has signed its status in epoch {} or later",
+                        tracker.headers.verifier.get_epoch()
+                    )),
                 };
                 Some((result, (tracker, calls, quorum)))
             },
@@ -296,7 +232,6 @@ impl EpochTracker {
         let claimant = claim.verify_signature(&self.headers.network, status.signature.as_ref()?)?;
         self.follow_claimed_epoch(&target.connector, claimant.epoch)
             .await;
-        self.compare_members(&status, claimant.identity);
         status.is_ready.then_some(StatusReport::Ready {
             claimant,
             finalized_height: Height(status.finalized_height),
@@ -332,9 +267,20 @@ impl EpochTracker {
         result.map(drop).ok_or(ClientError::UnknownEpoch(reason))
     }
 
+    /// Calls [`Connector::fetch_missing_keys`] with the client's verifier.
+    pub async fn fetch_missing_keys(
+        &self,
+        connector: &Connector,
+        certified: &CertifiedHeader,
+    ) -> Result<(), ClientError> {
+        let (network, verifier) = (&self.headers.network, &self.headers.verifier);
+        connector
+            .fetch_missing_keys(certified, network, verifier)
+            .await
+    }
+
     pub fn has_reached(&self, epoch: u64) -> bool {
-        self.get_latest()
-            .is_some_and(|latest| latest.change.epoch >= epoch)
+        self.lock_trust().has_reached(epoch)
     }
 
     async fn fetch_configuration(
@@ -345,22 +291,28 @@ impl EpochTracker {
         if self.has_reached(epoch) {
             return Ok(());
         }
-        let HeaderSource {
-            network, verifier, ..
-        } = &self.headers;
-        let configuration = connector
-            .get_configuration(epoch, network, verifier)
-            .await?;
-        self.needs_survey.fetch_or(epoch > 0, Ordering::Relaxed);
-        if self.is_abandoned(&configuration.1) {
-            return Err(
-                connector.create_error(format!("a recovery has abandoned its epoch {epoch}"))
-            );
-        }
-        let mut latest = self.lock_latest();
-        if latest.as_ref().is_none_or(|it| it.0.change.epoch < epoch) {
-            *latest = Some(configuration);
-        }
-        Ok(())
+        let (network, verifier) = (&self.headers.network, &self.headers.verifier);
+        let result = if epoch == 0 {
+            let genesis = connector.get_genesis().await?;
+            self.lock_trust().add_genesis(&genesis)
+        } else {
+            let handover = connector
+                .get_handover(Some(epoch), network, verifier)
+                .await?;
+            let handover = handover.ok_or_else(|| {
+                connector.create_error(format!(
+                    "the node does not prove the members of epoch {epoch}"
+                ))
+            })?;
+            self.lock_trust().add_handover(&handover)
+        };
+        result.map_err(|error| connector.create_error(error))
+    }
+
+    pub async fn fetch_latest_handover(&self, connector: &Connector) -> Result<(), ClientError> {
+        let (network, verifier) = (&self.headers.network, &self.headers.verifier);
+        let handover = connector.get_handover(None, network, verifier).await?;
+        let result = handover.map_or(Ok(()), |it| self.lock_trust().add_handover(&it));
+        result.map_err(|error| connector.create_error(error))
     }
 }

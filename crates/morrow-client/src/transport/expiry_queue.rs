@@ -46,6 +46,13 @@ impl<T> ExpiryQueue<T> {
         self.proving.len() + self.waiting.len()
     }
 
+    pub fn take_entries(&mut self) -> Vec<T> {
+        self.proving
+            .drain(..)
+            .chain(self.waiting.drain(..))
+            .collect()
+    }
+
     pub fn push(&mut self, entry: T, deadline: Instant) {
         self.waiting.push(entry);
         self.deadline = self.deadline.max(deadline);

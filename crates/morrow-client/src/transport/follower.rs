@@ -6,26 +6,22 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use morrow_api::proto;
-use morrow_types::{BranchPosition, Height, LogVerifier, Network, RecoveryHistory};
+use morrow_types::{Handover, Height, LogVerifier, Network, TrustError};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::block_stream::{BlockStream, Failure, FailureHistory, request_blocks};
-use super::branch_survey::{BlockStatus, BranchSurvey, get_block_age, get_survey_lifetime};
 use super::epoch_tracker::EpochTracker;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
 use super::lag_probe::LagProbe;
 use super::stream_race::{RaceContext, StreamRace};
 use super::{ClientError, Connector};
-use crate::{ChainError, ChainVerifier, VerifiedBlock};
+use crate::{ChainVerifier, VerifiedBlock};
 
 /// The pause after every validator has failed in turn.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The pause after a survey has not confirmed a block.
-const SURVEY_RETRY_DELAY: Duration = Duration::from_millis(500);
-const UNCONFIRMED_BLOCK_REASON: &str = "it sent the block, but too few listed nodes confirm that no recovery has abandoned it; to accept this node's log, list it alone";
 /// The pause after no validator has provided a handover.
 const HANDOVER_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -36,7 +32,7 @@ pub struct FollowConfig {
     pub from_height: Height,
     /// The last height, or `None` to run on into live blocks.
     pub to_height: Option<Height>,
-    /// How long no validator may offer a stream, or too few may confirm a block's branch, before
+    /// How long no validator may offer a stream before
     /// that is an error. Waiting for a block that does not exist yet is never one.
     pub unavailable_timeout: Duration,
 }
@@ -54,9 +50,10 @@ impl FollowConfig {
 
 type BlockResult = Result<Option<VerifiedBlock>, ClientError>;
 
-/// Yields each block once, in order and verified, unless a recovery has abandoned it.
+/// Yields each block once, in order and verified. It stops if its generation ends.
 pub struct Follower {
     state: Arc<Mutex<FollowState>>,
+    epochs: Arc<EpochTracker>,
     /// The read of the next block. It outlives a cancelled call, because restarting its timeouts
     /// would let a stalled validator keep the stream. The mutex only makes the follower `Sync`.
     pending_read: Mutex<Option<BoxFuture<'static, BlockResult>>>,
@@ -80,9 +77,6 @@ struct FollowState {
     catch_up_lag: Duration,
     lag_probe: LagProbe,
     previous_timestamp_ms: Option<u64>,
-    branch_survey: Arc<BranchSurvey>,
-    /// When the latest block was found to be on the current branch.
-    confirmed_at: Option<Instant>,
 }
 
 impl Follower {
@@ -96,52 +90,41 @@ impl Follower {
         assert!(!connectors.is_empty(), "a follower needs a validator");
         let headers = HeaderSource {
             network,
-            verifier: verifier.clone(),
-            connectors: connectors.clone(),
+            verifier,
+            connectors,
         };
-        let epochs = Arc::new(EpochTracker::new(headers, Vec::new()));
+        Self::with_tracker(Arc::new(EpochTracker::new(headers, Vec::new())), config)
+    }
+
+    pub(super) fn with_tracker(epochs: Arc<EpochTracker>, config: FollowConfig) -> Self {
+        let (network, verifier) = (epochs.headers.network, epochs.headers.verifier.clone());
         let mut chain =
             ChainVerifier::new(network, verifier.clone(), config.from_height.max(Height(1)));
         chain.require_lane_indexes();
         let state = FollowState {
-            connectors,
+            connectors: epochs.headers.connectors.clone(),
             lag_probe: LagProbe::new(network, verifier),
             config,
             chain,
             stream: None,
-            branch_survey: epochs.branch_survey.clone(),
-            epochs,
+            epochs: epochs.clone(),
             epoch_fetches: JoinSet::new(),
             catch_up_lag: Duration::ZERO,
             lag: Duration::ZERO,
             previous_timestamp_ms: None,
-            confirmed_at: None,
         };
         Self {
             state: Arc::new(Mutex::new(state)),
+            epochs,
             pending_read: Mutex::new(None),
             idle_timeout: Duration::MAX,
         }
     }
 
-    /// Has no effect, and remains for programs written for release 0.3.0. Every follower checks lane
-    /// indexes, because they certify a block's branch.
-    pub fn require_lane_indexes(&mut self) {}
-
-    /// Also leaves a validator whose blocks `recoveries` exclude. Call it before the first
-    /// [`Self::next_block`].
-    pub fn require_branch(&mut self, recoveries: RecoveryHistory) {
-        self.get_idle_state().chain.recoveries = recoveries;
-    }
-
-    /// Replaces the survey of the follower's own nodes. Call it before the first [`Self::next_block`].
-    pub fn set_branch_survey(&mut self, survey: Arc<BranchSurvey>) {
-        self.get_idle_state().branch_survey = survey;
-    }
-
-    fn get_idle_state(&mut self) -> &mut FollowState {
-        let state = Arc::get_mut(&mut self.state).expect("no read is pending");
-        state.get_mut()
+    /// Adopts a handover that the caller has stored. If a generation has withdrawn it, no node serves
+    /// it, but its admins still decide whether the follower stops.
+    pub fn add_handover(&self, handover: &Handover) -> Result<(), TrustError> {
+        self.epochs.lock_trust().add_handover(handover)
     }
 
     /// Makes it an error if no part of the next block arrives for `idle_timeout`, even if that
@@ -156,7 +139,7 @@ impl Follower {
         let pending_read = self.pending_read.get_mut();
         let read = pending_read.get_or_insert_with(|| {
             let (state, idle_timeout) = (self.state.clone(), self.idle_timeout);
-            Box::pin(async move { state.lock().await.read_block(idle_timeout).await })
+            Box::pin(async move { state.lock().await.read_current_block(idle_timeout).await })
         });
         let result = read.await;
         *pending_read = None;
@@ -165,6 +148,24 @@ impl Follower {
 }
 
 impl FollowState {
+    async fn read_current_block(&mut self, idle_timeout: Duration) -> BlockResult {
+        let epochs = self.epochs.clone();
+        let result = tokio::select! {
+            biased;
+            cause = epochs.poll_until_stopped() => return Err(cause.into()),
+            result = self.read_block(idle_timeout) => result,
+        };
+        match result {
+            Ok(Some(block)) => {
+                epochs.check_recoveries(block.get_header(), block.get_lane_indexes())?;
+                epochs.check_header(block.get_header()).await?;
+                Ok(Some(block))
+            }
+            Ok(None) => Ok(None),
+            Err(error) => Err(epochs.explain_failure(error).await),
+        }
+    }
+
     async fn read_block(&mut self, idle_timeout: Duration) -> BlockResult {
         let height = self.chain.get_next_height();
         if self
@@ -197,13 +198,8 @@ impl FollowState {
                 }
             };
             if let Some(block) = block {
-                if self.check_branch(&block).await? {
-                    self.record_block(&block);
-                    return Ok(Some(block));
-                }
-                let reason = ChainError::AbandonedBlock(height).to_string();
-                failures.record_failure(&self.connectors[0], Failure::Refused(reason));
-                self.switch_validator(1);
+                self.record_block(&block);
+                return Ok(Some(block));
             }
             let idle_time = race.last_chunk_at.unwrap_or(started_at).elapsed();
             // An honest validator has pruned the block, so silence cannot mean that it is to come.
@@ -240,47 +236,6 @@ impl FollowState {
         }
     }
 
-    /// Returns whether `block` is on the current branch. No recovery can have gone unnoticed while
-    /// new blocks arrive without a pause, so those need no survey.
-    async fn check_branch(&mut self, block: &VerifiedBlock) -> Result<bool, ClientError> {
-        let (network, header) = (self.epochs.get_network(), block.get_header());
-        let position = BranchPosition::from_block(&network, header, block.get_lane_indexes());
-        let block_age = get_block_age(&position);
-        let is_live = (self.confirmed_at)
-            .is_some_and(|it| it.elapsed().max(block_age) <= get_survey_lifetime(&network));
-        let is_current = is_live || self.wait_for_survey(&network, &position).await?;
-        self.confirmed_at = is_current.then(Instant::now);
-        Ok(is_current)
-    }
-
-    /// Like [`Self::check_branch`], once the listed nodes decide it.
-    async fn wait_for_survey(
-        &mut self,
-        network: &Network,
-        block: &BranchPosition,
-    ) -> Result<bool, ClientError> {
-        let (started_at, mut has_warned) = (Instant::now(), false);
-        loop {
-            match self.branch_survey.check_block(network, block).await {
-                BlockStatus::Unconfirmed => {}
-                status => return Ok(status == BlockStatus::Current),
-            }
-            let error = ClientError::BlockUnavailable {
-                height: block.height,
-                url: self.connectors[0].get_url().to_owned(),
-                reason: UNCONFIRMED_BLOCK_REASON.to_owned(),
-            };
-            if started_at.elapsed() >= self.config.unavailable_timeout {
-                self.switch_validator(1);
-                return Err(error);
-            }
-            if !std::mem::replace(&mut has_warned, true) {
-                tracing::warn!(%error, "waiting for more nodes");
-            }
-            sleep(SURVEY_RETRY_DELAY).await;
-        }
-    }
-
     fn get_stall_timeout(&self) -> Duration {
         let parameters = self.epochs.get_network().parameters;
         Duration::from_millis(2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms)
@@ -306,7 +261,7 @@ impl FollowState {
         let calls = self
             .connectors
             .iter()
-            .map(|it| request_blocks(it.clone(), request))
+            .map(|it| request_blocks(it.clone(), self.epochs.clone(), request))
             .collect();
         let connectors = &self.connectors;
         let record = |index, failure| failures.record_failure(&connectors[index], failure);
@@ -356,6 +311,7 @@ impl FollowState {
         let mut context = RaceContext {
             connectors: &self.connectors,
             chain: &self.chain,
+            epochs: &self.epochs,
             request: self.create_request(),
             stall_timeout: self.get_stall_timeout(),
             failures,

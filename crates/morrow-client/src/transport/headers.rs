@@ -6,19 +6,16 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use morrow_api::NEXT_HEIGHT_KEY;
 use morrow_api::proto::{self, StreamBlocksRequest};
-use morrow_types::{
-    BlockChunk, ClockState, Height, LogHeader, LogVerifier, Network, RecoveryHistory,
-    hash_lane_indexes,
-};
+use morrow_types::{BlockChunk, Height, LogHeader, LogVerifier, Network};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
 
 /// With fast blocks, an ordinary error of the local clock is longer than several of them.
 const MIN_RECENT_AGE_MS: u64 = 2000;
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the other nodes are awaited once f + 1 have pruned a block.
-pub(super) const PRUNED_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const PRUNED_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of validators that have been asked doubles after each such delay.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
@@ -30,7 +27,12 @@ impl Client {
             .headers
             .find_latest_header(&epochs.get_network())
             .await;
-        header.ok_or_else(|| result.expect_err("a search without a header has failed"))
+        let Some(header) = header else {
+            let error = result.expect_err("a search without a header has failed");
+            return Err(epochs.explain_failure(error).await);
+        };
+        epochs.require_running()?;
+        Ok(header)
     }
 
     /// Returns the header at `height` from the first ready node that has that block, or else from any
@@ -60,25 +62,6 @@ impl Client {
             }
         }
         unready_header.filter(|_| pruned_count == 0)
-    }
-
-    /// Returns the recoveries that the block with the verified `header` certifies.
-    pub async fn fetch_recoveries(&self, header: &LogHeader) -> Option<RecoveryHistory> {
-        let (network, source) = (self.get_network(), &self.shared.epochs.headers);
-        let answers = source.hedge_requests(|connector| async move {
-            let request =
-                connector.fetch_first_chunk(Some(header.height), network, self.get_verifier());
-            let words = request.await.ok()?.lane_indexes;
-            (hash_lane_indexes(&words) == header.lanes_digest)
-                .then(|| ClockState::decode(network, &words).recoveries)
-        });
-        answers.filter_map(std::future::ready).next().await
-    }
-
-    /// Adds the recoveries that a block's `history` has evicted, as far as a node can show them.
-    pub async fn restore_evicted_recoveries(&self, history: &mut RecoveryHistory) {
-        let survey = &self.shared.epochs.branch_survey;
-        survey.restore_evicted(history).await;
     }
 }
 
@@ -218,6 +201,9 @@ pub(super) async fn request_first_chunk(
         .map_err(|status| connector.create_error(describe_error(&status)))?
         .ok_or_else(|| connector.create_error("the block stream is empty"))?;
     let chunk = BlockChunk::try_from(message).map_err(|error| connector.create_error(error))?;
+    connector
+        .fetch_missing_keys(&chunk.certified, network, verifier)
+        .await?;
     (chunk.certified.verify(network, verifier)).map_err(|error| connector.create_error(error))?;
     Ok(chunk)
 }

@@ -1,7 +1,7 @@
 //! Lists one sender's transfers without downloading blocks.
 //!
-//! One validator or observer, the *source*, sends the receipts of a range of the log. If their
-//! blocks are on the current branch, it invented nothing. If f + 1 members count as many transfers
+//! One validator or observer, the *source*, sends the receipts of a range of the log. If they
+//! verify, it invented nothing. If f + 1 members count as many transfers
 //! in that range, one of them is honest, so the source omitted nothing either.
 
 use std::collections::BTreeSet;
@@ -86,6 +86,13 @@ impl TransferLister {
         }
         for _ in 0..self.confirmers.len() {
             if let Some(page) = self.try_next_source(start, waits_for_block).await? {
+                match get_header(&page) {
+                    Some(header) if page.end != start => {
+                        self.client.shared.epochs.check_header(header).await?
+                    }
+                    None if page.end != start => self.client.check_generation().await?,
+                    _ => self.client.shared.epochs.require_running()?,
+                }
                 return Ok(page);
             }
         }
@@ -228,29 +235,26 @@ async fn read_joined_pages(
         };
         let (mut page, origin) = request_page(&client.shared.epochs, &source, request).await?;
         let origin = CountOrigin::merge_page(&mut joined_origin, origin);
+        if let Some(certified) = page
+            .certified
+            .or(page.receipts.last().map(|it| it.certified))
+        {
+            let result = client
+                .shared
+                .epochs
+                .fetch_missing_keys(&source.connector, &certified)
+                .await;
+            result.map_err(|error| error.to_string())?;
+        }
         verify_page(&mut verifier, &sender, next, &page)?;
         receipts.append(&mut page.receipts);
         next = page.end;
         let duration = first_page_at.get_or_insert_with(Instant::now).elapsed();
         if page.is_last || receipts.len() >= MAX_JOINED_RECEIPTS || duration > MAX_JOIN_DURATION {
             (page.transfer_count, page.receipts) = (receipts.len() as u64, receipts);
-            if page.end != start {
-                check_page_branch(&client.shared.epochs, &page).await?;
-            }
             return Ok((page, origin));
         }
     }
-}
-
-/// The receipt of an abandoned block could replace an omitted one without changing the count.
-async fn check_page_branch(epochs: &Arc<EpochTracker>, page: &TransferPage) -> Result<(), String> {
-    let mut headers = Vec::from_iter(page.receipts.iter().map(|it| &it.certified.header));
-    headers.extend(get_header(page));
-    headers.dedup();
-    for header in headers {
-        (epochs.check_header_branch(header).await).require_current(header.height)?;
-    }
-    Ok(())
 }
 
 fn verify_page(

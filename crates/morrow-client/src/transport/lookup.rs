@@ -45,8 +45,6 @@ struct Tally {
     not_yet_known_count: usize,
     cause: Option<UnknownCause>,
     error: Option<ClientError>,
-    /// Why a verified receipt was refused.
-    branch_error: Option<ClientError>,
 }
 
 impl LookupClient {
@@ -74,6 +72,7 @@ impl LookupClient {
         let (mut unasked, mut has_proof_failed) = (targets.iter().enumerate(), false);
         let (mut calls, mut tally, mut concurrency) = (JoinSet::new(), Tally::default(), 1usize);
         loop {
+            self.epochs.require_running()?;
             for (position, target) in unasked
                 .by_ref()
                 .take(concurrency.saturating_sub(calls.len()))
@@ -97,7 +96,12 @@ impl LookupClient {
             let (position, answer) =
                 match timeout(self.epochs.get_hedge_delay(), calls.join_next()).await {
                     Ok(Some(Ok(result))) => result,
-                    Ok(_) => return tally.into_result(),
+                    Ok(_) => {
+                        return match tally.into_result() {
+                            Err(error) => Err(self.epochs.explain_failure(error).await),
+                            lookup => lookup,
+                        };
+                    }
                     Err(_) => {
                         unanswered
                             .iter()
@@ -112,13 +116,8 @@ impl LookupClient {
             let signer = answer.as_ref().ok().and_then(|(_, signer)| *signer);
             match answer.and_then(|(answer, _)| self.check_answer(answer, sender, id)) {
                 Ok(Answer::Receipt(receipt)) => {
-                    let header = &receipt.certified.header;
-                    let status = self.epochs.check_header_branch(header).await;
-                    let Err(reason) = status.require_current(header.height) else {
-                        return Ok(Lookup::Found(receipt));
-                    };
-                    target.set_late(true);
-                    tally.branch_error = Some(target.connector.create_error(reason));
+                    self.epochs.check_header(&receipt.certified.header).await?;
+                    return Ok(Lookup::Found(receipt));
                 }
                 Ok(Answer::Expired) if self.trusted == Some(target.index) => {
                     return Ok(Lookup::Expired);
@@ -191,10 +190,6 @@ impl Tally {
                 has_expiry: true, ..
             } => Ok(Lookup::Unknown(UnknownCause::UnconfirmedExpiry)),
             Self {
-                branch_error: Some(error),
-                ..
-            }
-            | Self {
                 cause: None,
                 error: Some(error),
                 ..
@@ -221,12 +216,24 @@ async fn request_answer(
         .and_then(|expiries| expiries.verify_signature(&epochs.headers.network));
     let answer = Answer::try_from(response).map_err(|error| error.to_string())?;
     match (&answer, claimant) {
+        (Answer::Receipt(receipt), _) => {
+            let result = epochs
+                .fetch_missing_keys(&target.connector, &receipt.certified)
+                .await;
+            result.map_err(|error| error.to_string())?;
+        }
         (Answer::Expired, Some(claimant)) if !is_trusted => {
             epochs
                 .follow_claimed_epoch(&target.connector, claimant.epoch)
                 .await;
         }
-        (Answer::Expired | Answer::NotYetKnown, _) => drop(target.request_status().await?),
+        (Answer::Expired | Answer::NotYetKnown, _) => {
+            let status = target.request_status().await?;
+            let result = epochs
+                .compare_generation(&target.connector, &status.generation)
+                .await;
+            result.map_err(|error| error.to_string())?;
+        }
         _ => {}
     }
     Ok((answer, claimant.map(|claimant| claimant.identity)))

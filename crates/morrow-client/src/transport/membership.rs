@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use morrow_api::proto::{self, membership_client::MembershipClient};
 use morrow_types::{
-    BranchPosition, Configuration, Genesis, Handover, LogVerifier, MemberId, Network, Package,
+    CertifiedHeader, Genesis, Handover, LogVerifier, MemberId, Network, Package, SignedGeneration,
     encode,
 };
 
@@ -31,38 +32,58 @@ impl Client {
 }
 
 impl Connector {
-    /// Returns the verified configuration of `epoch`, and the position of its handover. The network id
-    /// is the proof for epoch 0.
-    pub(super) async fn get_configuration(
+    /// Returns the node's genesis, which the caller must compare with the network id.
+    pub(super) async fn get_genesis(&self) -> Result<Genesis, ClientError> {
+        let genesis =
+            self.decode_field("genesis", &self.request_handover(Some(0)).await?.genesis)?;
+        genesis.ok_or_else(|| self.create_error("the node does not prove the members of epoch 0"))
+    }
+
+    /// Returns the node's first generation whose `min_timestamp_ms` exceeds `after_ms`, unverified.
+    pub async fn get_generation(
         &self,
-        epoch: u64,
+        after_ms: u64,
+    ) -> Result<Option<SignedGeneration>, ClientError> {
+        let mut client = MembershipClient::new(self.create_channel());
+        let call = client.get_generation(proto::GetGenerationRequest { after_ms });
+        let response = await_response(call)
+            .await
+            .map_err(|it| self.create_error(it))?;
+        self.decode_field("generation", &response.generation)
+    }
+
+    /// Fetches the handovers that `verifier` needs for `certified`, if any. A failure proves nothing
+    /// against the node, which may have the block before the handover.
+    pub async fn fetch_missing_keys(
+        &self,
+        certified: &CertifiedHeader,
         network: &Network,
         verifier: &LogVerifier,
-    ) -> Result<(Arc<Configuration>, BranchPosition), ClientError> {
-        let configuration = if epoch == 0 {
-            let response = self.request_handover(Some(epoch)).await?;
-            (borsh::from_slice::<Genesis>(&response.genesis).ok())
-                .filter(|genesis| genesis.to_network().id == network.id)
-                .map(|genesis| {
-                    (
-                        Arc::new(Configuration::from_genesis(&genesis)),
-                        BranchPosition::default(),
-                    )
-                })
-        } else {
-            let handover = self.get_handover(Some(epoch), network, verifier).await?;
-            handover.map(|it| {
-                (
-                    it.configuration.clone(),
-                    BranchPosition::from_block(network, &it.certified.header, &it.lane_indexes),
-                )
-            })
-        };
-        configuration.ok_or_else(|| {
-            self.create_error(format!(
-                "the node does not prove the members of epoch {epoch}"
-            ))
-        })
+    ) -> Result<(), ClientError> {
+        if !verifier.may_lack_key(certified) {
+            return Ok(());
+        }
+        // The future is large and rarely needed.
+        let result = Box::pin(self.get_handover(None, network, verifier)).await;
+        if !verifier.may_lack_key(certified) {
+            return Ok(());
+        }
+        let epoch = certified.header.view.get_epoch();
+        result.and(Err(self.create_error(format!(
+            "the node does not prove the group key of epoch {epoch}"
+        ))))
+    }
+
+    /// Returns `None` for an empty field.
+    fn decode_field<T: BorshDeserialize>(
+        &self,
+        name: &str,
+        bytes: &[u8],
+    ) -> Result<Option<T>, ClientError> {
+        let value = (!bytes.is_empty())
+            .then(|| borsh::from_slice(bytes))
+            .transpose();
+        value.map_err(|error| self.create_error(format!("the {name} is malformed: {error}")))
     }
 
     async fn request_handover(
@@ -77,31 +98,40 @@ impl Connector {
     }
 
     /// Returns the verified handover into `epoch`, or else the latest one, if the validator holds it.
-    /// A hostile validator can withhold a handover, but cannot forge one.
+    /// A hostile validator can withhold a handover, but cannot forge one. `verifier` learns its keys.
     pub async fn get_handover(
         &self,
         epoch: Option<u64>,
         network: &Network,
         verifier: &LogVerifier,
     ) -> Result<Option<Arc<Handover>>, ClientError> {
-        let decode = |response: proto::GetHandoverResponse| {
-            if response.handover.is_empty() {
-                return Ok(None);
-            }
-            let handover: Handover = borsh::from_slice(&response.handover)
-                .map_err(|error| format!("the handover is malformed: {error}"))?;
-            handover
-                .verify(network, verifier)
-                .map_err(|error| error.to_string())?;
-            match epoch.filter(|epoch| *epoch != handover.get_epoch()) {
-                Some(expected) => Err(format!(
-                    "the handover starts epoch {}, expected {expected}",
-                    handover.get_epoch()
-                )),
-                None => Ok(Some(Arc::new(handover))),
-            }
+        let Some(handover) = self.download_handover(epoch).await? else {
+            return Ok(None);
         };
-        decode(self.request_handover(epoch).await?).map_err(|reason| self.create_error(reason))
+        // A handover lists only its latest key links, so a long absence needs earlier handovers.
+        while let Err(error) = verifier.add_handover(&handover) {
+            let next_epoch = verifier.get_epoch() + 1;
+            let has_advanced = next_epoch < handover.get_epoch()
+                && (self.download_handover(Some(next_epoch)).await?)
+                    .is_some_and(|it| verifier.add_handover(&it).is_ok())
+                && verifier.get_epoch() >= next_epoch;
+            if !has_advanced {
+                return Err(self.create_error(error));
+            }
+        }
+        (handover.verify(network, verifier)).map_err(|error| self.create_error(error))?;
+        Ok(Some(Arc::new(handover)))
+    }
+
+    async fn download_handover(&self, epoch: Option<u64>) -> Result<Option<Handover>, ClientError> {
+        let response = self.request_handover(epoch).await?;
+        let handover: Option<Handover> = self.decode_field("handover", &response.handover)?;
+        match handover.as_ref().map(Handover::get_epoch).zip(epoch) {
+            Some((actual, expected)) if actual != expected => Err(self.create_error(format!(
+                "the handover starts epoch {actual}, expected {expected}"
+            ))),
+            _ => Ok(handover),
+        }
     }
 
     /// Returns once the validator has verified and synced `package`. It passes it to the others.

@@ -2,7 +2,6 @@
 
 mod attempt_log;
 mod block_stream;
-mod branch_survey;
 mod client;
 mod connector;
 mod driver;
@@ -10,6 +9,7 @@ mod epoch_tracker;
 mod expiry_queue;
 mod filtered_channel;
 mod follower;
+mod generation_check;
 mod headers;
 mod hedge;
 mod height_bound;
@@ -18,12 +18,10 @@ mod lag_probe;
 mod listing;
 mod lookup;
 mod membership;
-mod receipt_branch;
 mod resolver;
 mod send_queue;
 mod sender_history;
 mod server_user;
-mod status_quorum;
 mod stream;
 mod stream_race;
 mod submitter_group;
@@ -35,7 +33,6 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 pub use attempt_log::AttemptRecord;
-pub use branch_survey::BranchSurvey;
 pub use client::{Client, ClientConfig};
 pub use connector::{Connector, get_first_status};
 pub use driver::Snapshot;
@@ -46,7 +43,7 @@ pub use listing::TransferLister;
 pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
-use morrow_types::{FileError, Height, MemberId, ValidatorIndex};
+use morrow_types::{FileError, Height, MemberId, Network, ValidatorIndex};
 pub use sender_history::SenderHistory;
 pub use survey::{NodeSurvey, claims_membership};
 
@@ -68,6 +65,8 @@ pub enum ClientError {
     MissingPemSection { path: PathBuf, label: &'static str },
     #[error("{0} holds a private key but has mode {mode:o}; run `chmod 600 {0}`", path.display())]
     ExposedPrivateKey { path: PathBuf, mode: u32 },
+    #[error(transparent)]
+    Stopped(#[from] crate::StopCause),
     #[error("request to {url} failed: {reason}")]
     Request { url: String, reason: String },
     #[error("cannot determine the current members: {0}")]
@@ -129,6 +128,24 @@ fn check_identity(
         ));
     }
     Ok(())
+}
+
+/// Compares the `generation` that a node reports, without proof, with that of `network`. Releases
+/// before 0.5.0 report none, and are in generation 0.
+pub fn check_generation_id(generation: &[u8], network: &Network) -> Result<(), String> {
+    let actual = if generation.is_empty() {
+        &network.id.0
+    } else {
+        generation
+    };
+    if actual == network.generation.0 {
+        return Ok(());
+    }
+    Err(format!(
+        "the node reports generation {:.64}, but the genesis file ends with generation {}",
+        hex::encode(actual),
+        network.generation
+    ))
 }
 
 /// Describes a failure by its root cause. A validator chooses the text, so it is cut and escaped.

@@ -9,14 +9,13 @@ use std::time::Duration;
 use morrow_api::proto::submit_stream_response::Response;
 use morrow_api::{Answer, BusyReason, DecodeError, ExpiryKey, decode_block_receipts, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{LogHeader, ValidatorIndex};
+use morrow_types::{CertifiedHeader, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
-use super::branch_survey::BlockStatus;
 use super::epoch_tracker::EpochTracker;
 use super::send_queue::SendQueue;
 use super::{Connector, check_identity, describe_error};
@@ -24,7 +23,7 @@ use crate::{Input, SubmitterConfig};
 
 /// Groups of submissions that await the next stream. Further ones are dropped and time out.
 const MAX_QUEUED_REQUESTS: usize = 4096;
-/// Responses whose receipts await the check of their branch. When it is full, the stream is not read.
+/// Responses whose receipts await a group key or a generation check. When it is full, the stream is not read.
 const MAX_UNCHECKED_RESPONSES: usize = 1024;
 /// A submission waits for a full connection for 3Δ, and at least this long.
 const MIN_SEND_TIMEOUT: Duration = Duration::from_millis(300);
@@ -122,32 +121,33 @@ impl SubmitStream {
         tokio::select! {
             result = self.read_responses(responses, &unanswered_count, &unchecked_sender) => result,
             result = self.report_unsent(queue) => result,
-            result = self.check_receipt_branches(unchecked) => result,
+            result = self.check_receipts(unchecked) => result,
         }
     }
 
-    /// Reports the receipts of `unchecked` once their blocks are found to be current. Heartbeats
+    /// Reports the receipts of `unchecked` once their keys and their generation are known. Heartbeats
     /// and the receipts of new blocks do not wait for that.
-    async fn check_receipt_branches(
+    async fn check_receipts(
         &self,
         mut unchecked: mpsc::Receiver<Vec<Input>>,
     ) -> Result<Infallible, StreamError> {
         loop {
-            let (mut checked, mut status) = (Vec::new(), BlockStatus::Current);
+            let (mut checked, mut has_failed) = (Vec::new(), false);
             for input in unchecked.recv().await.ok_or("the stream has ended")? {
-                // One failure refuses the rest of the response, because each can take seconds.
-                if let (BlockStatus::Current, Some(header)) = (status, get_receipt_header(&input)) {
-                    status = self.epochs.check_header_branch(header).await;
+                // One failure defers the rest of the response, because each can take seconds.
+                if let Some(certified) = get_receipt_header(&input).filter(|_| !has_failed) {
+                    self.epochs.check_header(&certified.header).await?;
+                    has_failed = self
+                        .epochs
+                        .fetch_missing_keys(&self.connector, certified)
+                        .await
+                        .is_err();
                 }
-                match status {
-                    BlockStatus::Current => checked.push(input),
-                    // The submitter suspends a validator that gives this answer to a submission.
-                    BlockStatus::Abandoned => {
-                        checked.extend(replace_receipts(input, &Answer::NotYetKnown))
-                    }
-                    BlockStatus::Unconfirmed => {
-                        checked.extend(replace_receipts(input, &Answer::Busy(BusyReason::Behind)))
-                    }
+                if has_failed {
+                    // The submitter would take a receipt under an unknown key for a false proof.
+                    checked.extend(replace_receipts(input, &Answer::Busy(BusyReason::Behind)));
+                } else {
+                    checked.push(input);
                 }
             }
             self.send_event(StreamEvent::Inputs(checked)).await?;
@@ -202,6 +202,10 @@ impl SubmitStream {
                 Some(Response::Heartbeat(heartbeat)) => {
                     (is_identified, is_ready) = (true, heartbeat.is_ready);
                     let input = self.decode_heartbeat(&heartbeat)?;
+                    (self
+                        .epochs
+                        .compare_generation(&self.connector, &heartbeat.generation))
+                    .await?;
                     self.start_epoch_fetch(&mut epoch_fetches, heartbeat.epoch);
                     vec![input]
                 }
@@ -227,7 +231,10 @@ impl SubmitStream {
                 None => continue,
             };
             let needs_check = |input: &mut Input| {
-                get_receipt_header(input).is_some_and(|it| !self.epochs.is_known_current(it))
+                get_receipt_header(input).is_some_and(|CertifiedHeader { header, .. }| {
+                    header.view.get_epoch() > self.epochs.headers.verifier.get_epoch()
+                        || !self.epochs.is_known_current(header)
+                })
             };
             let unchecked = Vec::from_iter(inputs.extract_if(.., needs_check));
             if !unchecked.is_empty() {
@@ -248,7 +255,7 @@ impl SubmitStream {
         PROGRESS_TIMEOUT_FACTOR * SubmitterConfig::new(&self.epochs.get_network()).attempt_timeout
     }
 
-    /// The timeouts depend on the parameters of `epoch`. No receipt waits for its handover.
+    /// The timeouts depend on the parameters of `epoch`. Its key then usually arrives before its first receipt.
     fn start_epoch_fetch(&self, fetches: &mut JoinSet<()>, epoch: u64) {
         fetches.try_join_next();
         if epoch > 0 && fetches.is_empty() && !self.epochs.has_reached(epoch) {
@@ -306,13 +313,13 @@ impl SubmitStream {
     }
 }
 
-fn get_receipt_header(input: &Input) -> Option<&LogHeader> {
+fn get_receipt_header(input: &Input) -> Option<&CertifiedHeader> {
     match input {
-        Input::Receipts { certified, .. } => Some(&certified.header),
+        Input::Receipts { certified, .. } => Some(certified),
         Input::Answer {
             answer: Answer::Receipt(receipt) | Answer::Conflict(receipt),
             ..
-        } => Some(&receipt.certified.header),
+        } => Some(&receipt.certified),
         _ => None,
     }
 }

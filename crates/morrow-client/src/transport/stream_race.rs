@@ -4,6 +4,7 @@
 //! stays open, and each round adds *challengers* in random order. After a round, the oldest stream
 //! that was at least half as fast as the fastest is the only one that stays.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -14,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Connector;
 use super::block_stream::{BlockStream, FailureHistory, request_blocks};
+use super::epoch_tracker::EpochTracker;
 use crate::{ChainVerifier, VerifiedBlock};
 
 /// The challengers in one round while some source is untried, and afterwards, as in an outage.
@@ -32,6 +34,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 4;
 pub struct RaceContext<'a> {
     pub connectors: &'a [Connector],
     pub chain: &'a ChainVerifier,
+    pub epochs: &'a Arc<EpochTracker>,
     pub request: StreamBlocksRequest,
     pub stall_timeout: Duration,
     pub failures: &'a mut FailureHistory,
@@ -162,7 +165,8 @@ impl StreamRace {
             let is_open = self.streams.iter().any(|it| it.connector.get_url() == url);
             if !is_open && !context.failures.refused_by.contains(url) {
                 let messages =
-                    request_blocks(connector.clone(), context.request).try_flatten_stream();
+                    request_blocks(connector.clone(), context.epochs.clone(), context.request)
+                        .try_flatten_stream();
                 let mut stream = BlockStream::new(connector, context.chain, messages);
                 stream.is_opening = true;
                 self.streams.push(stream);

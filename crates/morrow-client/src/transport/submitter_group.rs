@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use morrow_types::{Network, ValidatorIndex};
 
-use crate::{Input, Output, Submitter};
+use crate::{Input, Output, Submitter, UnknownCause};
 
 /// A tag holds the preferred validator's index above this many bits.
 const TAG_SHIFT: u32 = 48;
@@ -60,6 +60,13 @@ impl<C> SubmitterGroup<C> {
     pub fn set_timing(&mut self, network: &Network, timeout: Option<Duration>) {
         for submitter in self.members.values_mut().chain([&mut self.template]) {
             submitter.set_timing(network, timeout);
+        }
+    }
+
+    pub fn abort_submissions(&mut self, cause: UnknownCause) {
+        for (preferred, member) in &mut self.members {
+            member.abort_submissions(cause);
+            self.changed.insert(*preferred);
         }
     }
 

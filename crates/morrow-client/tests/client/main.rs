@@ -1,11 +1,12 @@
 //! Tests of the client against validators that fail, stall and lie.
 
 mod answers;
-mod branches;
 mod chain;
 mod connections;
 mod connector;
 mod failover;
+mod generations;
+mod group_keys;
 mod grpc;
 mod listing;
 mod malformed_responses;
@@ -14,4 +15,5 @@ mod receipt_file;
 mod routing;
 mod spreading;
 mod support;
+mod trust_vectors;
 mod wire;

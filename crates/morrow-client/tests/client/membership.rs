@@ -33,7 +33,7 @@ async fn list_expiries(
     ]
 }
 
-async fn assert_no_expiry(mock: &MockNetwork) {
+pub async fn assert_no_expiry(mock: &MockNetwork) {
     assert_eq!(
         list_expiries(|config| mock.create_client(config), 2).await,
         [false; 2]
@@ -45,7 +45,7 @@ fn create_unindexed_client(mock: &MockNetwork, config: ClientConfig) -> Client {
     let connectors = nodes
         .map(|node| Connector::new(&node.url, None).unwrap())
         .collect();
-    let verifier = mock.log.lock().unwrap().verifier.clone();
+    let verifier = mock.create_verifier();
     Client::from_connectors(mock.network, verifier, connectors, config).unwrap()
 }
 

@@ -7,7 +7,7 @@ use morrow_api::proto::{self, membership_server::Membership};
 use morrow_core::Input;
 use morrow_crypto::{Bls, Digest, KeySet};
 use morrow_types::{
-    Configuration, Envelope, Handover, MemberId, Message, PROTOCOL_VERSIONS, Package, encode,
+    Configuration, Envelope, MemberId, Message, PROTOCOL_VERSIONS, Package, encode,
 };
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::{Request, Response, Result, Status};
@@ -55,20 +55,6 @@ fn verify_package(package: &Package, current: &Configuration) -> anyhow::Result<
     Ok(())
 }
 
-/// Without `epoch`, it returns the latest handover.
-pub fn find_handover(
-    handovers: &[Arc<Handover>],
-    epoch: Option<u64>,
-) -> Response<proto::GetHandoverResponse> {
-    let mut handovers = handovers.iter();
-    let handover =
-        handovers.rfind(|handover| epoch.is_none_or(|epoch| epoch == handover.get_epoch()));
-    Response::new(proto::GetHandoverResponse {
-        handover: handover.map(encode).unwrap_or_default().into(),
-        ..Default::default()
-    })
-}
-
 pub(super) fn encode_ids(ids: &[MemberId]) -> Vec<u32> {
     ids.iter().map(|id| id.0.into()).collect()
 }
@@ -81,11 +67,20 @@ impl Membership for MembershipService {
     ) -> Result<Response<proto::GetHandoverResponse>> {
         let snapshot = self.api.snapshot.get();
         let epoch = request.get_ref().epoch;
-        let mut response = find_handover(&snapshot.membership.handovers, epoch);
-        if epoch == Some(0) {
-            response.get_mut().genesis = self.api.genesis.clone();
-        }
-        Ok(response)
+        Ok(self
+            .api
+            .documents
+            .find_handover(&snapshot.membership.handovers, epoch))
+    }
+
+    async fn get_generation(
+        &self,
+        request: Request<proto::GetGenerationRequest>,
+    ) -> Result<Response<proto::GetGenerationResponse>> {
+        Ok(self
+            .api
+            .documents
+            .find_generation(request.get_ref().after_ms))
     }
 
     async fn submit_package(

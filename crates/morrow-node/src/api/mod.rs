@@ -7,6 +7,7 @@ mod blocks;
 mod call;
 mod client;
 mod connection;
+mod documents;
 mod listing;
 mod local_user;
 mod lookup;
@@ -25,11 +26,10 @@ mod tls;
 use std::sync::Arc;
 
 use anyhow::Result;
-use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use morrow_api::{Answer, ClaimSigner};
 use morrow_core::Ticket;
-use morrow_types::{Height, Network, Transfer, encode};
+use morrow_types::{Height, Network, Transfer};
 use prometheus::IntCounter;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -39,6 +39,7 @@ pub use self::access::Authenticator;
 pub use self::backend::{Health, LogState};
 use self::blocks::BlockSource;
 use self::client::Client;
+pub use self::documents::GenesisDocuments;
 use self::lookup::Lookups;
 pub use self::read_only::spawn_read_only_api;
 use self::router::Router;
@@ -65,8 +66,7 @@ pub struct ApiParts {
 /// The state that all requests share.
 struct Api {
     network: Network,
-    /// The canonical encoding.
-    genesis: Bytes,
+    documents: GenesisDocuments,
     roster: Arc<PeerRoster>,
     own_sender: morrow_core::Sender,
     clients: Vec<Arc<Client>>,
@@ -120,7 +120,7 @@ pub fn spawn_api(
     let (router, replies) = Router::spawn(clients.clone());
     let api = Api {
         network: setup.network,
-        genesis: encode(&setup.genesis).into(),
+        documents: GenesisDocuments::new(&setup.genesis),
         roster: setup.keyring.roster.clone(),
         own_sender: morrow_core::Sender {
             member: setup.index,

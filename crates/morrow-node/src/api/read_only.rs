@@ -17,7 +17,6 @@ use super::blocks::BlockSource;
 use super::client::Client;
 use super::listing::list_transfers;
 use super::lookup::Lookups;
-use super::membership::find_handover;
 use super::server::{create_routes, serve_routes};
 use super::service::{BlockStream, RpcResult, find_receipt, open_block_stream};
 use crate::Limits;
@@ -118,6 +117,7 @@ impl Validator for ReadOnlyService {
         let gap_block_count: u64 = gaps.iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum();
         Ok(Response::new(proto::GetStatusResponse {
             network_id: Bytes::copy_from_slice(&self.state.network.id.0),
+            generation: Bytes::copy_from_slice(&self.state.network.generation.0),
             validator_index: OBSERVER_INDEX,
             finalized_height: log.durable_height.0,
             durable_height: log.durable_height.0,
@@ -138,10 +138,17 @@ impl Membership for HandoverService {
         &self,
         request: Request<proto::GetHandoverRequest>,
     ) -> RpcResult<proto::GetHandoverResponse> {
-        Ok(find_handover(
-            &self.0.membership.lock().handovers,
-            request.get_ref().epoch,
-        ))
+        Ok(self
+            .0
+            .documents
+            .find_handover(&self.0.membership.lock().handovers, request.get_ref().epoch))
+    }
+
+    async fn get_generation(
+        &self,
+        request: Request<proto::GetGenerationRequest>,
+    ) -> RpcResult<proto::GetGenerationResponse> {
+        Ok(self.0.documents.find_generation(request.get_ref().after_ms))
     }
 
     async fn submit_package(

@@ -112,6 +112,7 @@ impl Validator for Service {
         let own_lane = status.peers.get(usize::from(status.index.0));
         let mut response = proto::GetStatusResponse {
             network_id: Bytes::copy_from_slice(&self.0.network.id.0),
+            generation: Bytes::copy_from_slice(&self.0.network.generation.0),
             validator_index: status.index.0.into(),
             epoch: status.epoch,
             signature: None,

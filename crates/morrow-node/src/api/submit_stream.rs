@@ -72,6 +72,7 @@ fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
     let heartbeat = proto::Heartbeat {
         epoch: api.snapshot.get().status.epoch,
         network_id: Bytes::copy_from_slice(&api.network.id.0),
+        generation: Bytes::copy_from_slice(&api.network.generation.0),
         validator_index: api.own_sender.member.0.into(),
         is_ready: api.snapshot.get().is_ready(),
     };

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
+use morrow_recovery::enter_generation;
 use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
 use morrow_service::sockets::bind_listener;
 use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
-use morrow_types::{Configuration, Genesis, KeyOrigin, Network, ValidatorIndex, View};
+use morrow_types::{Configuration, Genesis, KeyOrigin, LogVerifier, Network, ValidatorIndex, View};
 use tokio::sync::mpsc;
 
 pub use self::sink::BlockSink;
@@ -60,9 +61,18 @@ impl Replica {
     ) -> Result<(Self, mpsc::Receiver<anyhow::Error>)> {
         let network = genesis.to_network();
         let (disk, owner) = (
-            FileDisk::open(directory)?,
+            Arc::new(FileDisk::open(directory)?),
             validator.unwrap_or(OBSERVER_OWNER),
         );
+        let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
+        let abandoned = enter_generation(disk.clone(), genesis, &verifier, owner)
+            .with_context(|| format!("cannot open data directory {}", directory.display()))?;
+        for archive in abandoned.unwrap_or_default().archive_names {
+            tracing::warn!(
+                archive,
+                "the generation has withdrawn stored blocks; moved them to this file"
+            );
+        }
         let mut opened = morrow_storage::open(disk, &network, owner, Options::default())
             .map_err(|error| match error {
                 StorageError::WrongValidator {
@@ -91,7 +101,7 @@ impl Replica {
         let checkpoint = opened.restored.checkpoint.as_ref();
         let restored_view = checkpoint.map_or(View(0), |block| block.certified.header.view);
         let state = Arc::new(ReplicaState::new(
-            network,
+            genesis,
             reader.clone(),
             membership,
             restored_view,
@@ -158,6 +168,11 @@ impl Replica {
     pub fn get_network(&self) -> Network {
         let (network, membership) = (self.state.network, self.state.membership.lock());
         (membership.handovers.last()).map_or(network, |handover| handover.to_network(&network))
+    }
+
+    /// Returns the synced handovers, by ascending epoch.
+    pub fn list_handovers(&self) -> Vec<Arc<morrow_types::Handover>> {
+        self.state.membership.lock().handovers.to_vec()
     }
 
     /// Returns whether the handover that starts `epoch` is synced.

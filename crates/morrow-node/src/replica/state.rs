@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use morrow_service::health::LogProgress;
-use morrow_types::{Configuration, Height, MemberId, Network, View};
+use morrow_types::{Configuration, Genesis, Height, MemberId, Network, View};
 use tokio::sync::watch;
 
-use crate::api::{Health, LogState};
+use crate::api::{GenesisDocuments, Health, LogState};
 use crate::lock::Mutex;
 use crate::membership::Membership;
 use crate::storage::Reader;
 
 pub struct ReplicaState {
     pub network: Network,
+    pub documents: GenesisDocuments,
     pub reader: Reader,
     pub stored_height: watch::Sender<Height>,
     /// The highest block that this process has synced.
@@ -34,14 +35,15 @@ pub struct ReplicaState {
 
 impl ReplicaState {
     pub fn new(
-        network: Network,
+        genesis: &Genesis,
         reader: Reader,
         membership: Membership,
         restored_view: View,
     ) -> Self {
         Self {
             restored_view,
-            network,
+            network: genesis.to_network(),
+            documents: GenesisDocuments::new(genesis),
             stored_height: watch::Sender::new(reader.blocks.get_height()),
             reader,
             progress: Mutex::default(),

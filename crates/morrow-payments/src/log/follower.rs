@@ -57,8 +57,6 @@ pub struct LogFollower {
     advanced_at: Option<Instant>,
     /// Whether the previous read ended at a pruned block.
     was_blocked: bool,
-    /// Whether a recovery may have started another branch since the record has noted its own.
-    needs_branch: bool,
     logged_at: Instant,
 }
 
@@ -79,12 +77,39 @@ impl LogFollower {
             latest_height: None,
             advanced_at: None,
             was_blocked: false,
-            needs_branch: true,
             logged_at: Instant::now(),
         }
     }
 
     pub async fn follow_log(mut self) {
+        let (client, mut progress) = (self.client.clone(), self.progress.subscribe());
+        // Nodes are polled only while no block arrives.
+        let wait_until_stopped = async {
+            loop {
+                let next_height = progress.borrow().next_height;
+                tokio::select! {
+                    cause = client.poll_until_stopped() => return cause,
+                    _ = progress.wait_for(|it| it.next_height != next_height) => {}
+                }
+            }
+        };
+        let cause = tokio::select! {
+            biased;
+            cause = wait_until_stopped => cause,
+            never = self.read_pages() => match never {},
+        };
+        let failure = Some(Failure {
+            message: cause.to_string().into(),
+            needs_user: true,
+        });
+        self.progress.send_modify(|it| it.failure = failure);
+    }
+
+    async fn read_pages(&mut self) -> std::convert::Infallible {
+        // New headers need no such check, but do not show whether the log lists a recovery.
+        if self.client.check_generation().await.is_err() {
+            return std::future::pending().await;
+        }
         loop {
             if let Err(error) = self.read_next_page().await {
                 (self.next, self.advanced_at, self.latest_height) = (None, None, None);
@@ -244,17 +269,7 @@ impl LogFollower {
             Some(header) => self.is_latest(&header, is_last).await,
             None => Ok(false),
         };
-        let branch_header = later_header.filter(|it| {
-            matches!(is_latest, Ok(true))
-                && it.height < end.height
-                && (self.needs_branch || !self.is_continued())
-        });
-        let recoveries = match branch_header {
-            Some(header) => self.client.fetch_recoveries(&header).await,
-            None => None,
-        };
         let is_continued = self.is_continued();
-        self.needs_branch |= !is_continued;
         match header {
             _ if is_continued => {}
             _ if end > start => check_continuity(&self.client, &self.state_file).await?,
@@ -272,19 +287,12 @@ impl LogFollower {
                 header.map_or(0, |it| it.timestamp_ms),
             )?;
             header.inspect(|it| tables.get_cursor().record_last_block(it));
-            if let Some((header, recoveries)) = branch_header.zip(recoveries)
-                && header.height < tables.get_cursor().next_height
-            {
-                tables.get_cursor().anchors.set_branch(&header, recoveries);
-            }
             Ok((
                 tables.get_cursor().next_height,
                 tables.find_blocking_condition()?,
             ))
         });
         let (next_height, blocking_condition) = commit.await?;
-        // An outdated branch can only cause a refusal, so a failure to fetch it stops no payment.
-        self.needs_branch &= branch_header.is_none();
         // The checks of this page must not use up the lifetime of its height.
         if let Some((_, time)) = self.latest_height.as_mut().filter(|it| it.1 >= received_at) {
             *time = Instant::now();

@@ -13,7 +13,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-pub use continuity::record_branch;
 use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
@@ -149,6 +148,7 @@ impl LogReader {
     /// Fails if the network may have lost the record's payments. Once a follower has reached the end
     /// of the log, they stay valid during an outage, because it would see the network resume.
     pub async fn check_recorded_payments(&self) -> Result<()> {
+        self.client.get_stop_cause().map_or(Ok(()), Err)?;
         let head = self.follower.get().and_then(|(it, _)| it.borrow().head);
         if head.is_some_and(|it| it.is_new && it.received_at.elapsed() < MAX_UNCHECKED_GAP) {
             return Ok(());
@@ -186,6 +186,7 @@ impl LogReader {
         let mut reason = "too few nodes have answered in time".to_owned();
         let search = || search_for_lost_blocks(&self.client, &self.state_file);
         while let Ok(result) = timeout_at(deadline, search()).await {
+            self.client.get_stop_cause().map_or(Ok(()), Err)?;
             match result {
                 Err(error) if !is_refusal(&error) => reason = format!("{error:#}"),
                 result => return result.map(Ok),

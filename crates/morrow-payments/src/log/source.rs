@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use morrow_client::{Client, SenderHistory};
+use morrow_client::{Client, ClientError, SenderHistory};
 use morrow_crypto::PublicKey;
-use morrow_types::{Height, LogHeader, RecoveryHistory};
+use morrow_types::{Height, LogHeader};
 
 use super::pruning::is_pruned_anywhere;
 
@@ -13,14 +13,7 @@ use super::pruning::is_pruned_anywhere;
 pub trait LogSource {
     async fn fetch_latest_header(&self) -> Result<LogHeader>;
     async fn fetch_header(&self, height: Height) -> Option<LogHeader>;
-    async fn fetch_recoveries(&self, header: &LogHeader) -> Option<RecoveryHistory>;
-    async fn restore_evicted_recoveries(&self, history: &mut RecoveryHistory);
     async fn is_pruned_anywhere(&self, height: Height) -> bool;
-    async fn check_block_timestamp(
-        &self,
-        height: Height,
-        timestamp_ms: u64,
-    ) -> Result<SenderHistory>;
     async fn check_sender_history(
         &self,
         sender: PublicKey,
@@ -31,31 +24,17 @@ pub trait LogSource {
 
 impl LogSource for Client {
     async fn fetch_latest_header(&self) -> Result<LogHeader> {
-        Ok(Client::fetch_latest_header(self).await?)
+        let header = Client::fetch_latest_header(self).await?;
+        self.check_generation().await.map_err(ClientError::from)?;
+        Ok(header)
     }
 
     async fn fetch_header(&self, height: Height) -> Option<LogHeader> {
         Client::fetch_header(self, height).await
     }
 
-    async fn fetch_recoveries(&self, header: &LogHeader) -> Option<RecoveryHistory> {
-        Client::fetch_recoveries(self, header).await
-    }
-
-    async fn restore_evicted_recoveries(&self, history: &mut RecoveryHistory) {
-        Client::restore_evicted_recoveries(self, history).await;
-    }
-
     async fn is_pruned_anywhere(&self, height: Height) -> bool {
         is_pruned_anywhere(self, height).await
-    }
-
-    async fn check_block_timestamp(
-        &self,
-        height: Height,
-        timestamp_ms: u64,
-    ) -> Result<SenderHistory> {
-        Ok(Client::check_block_timestamp(self, height, timestamp_ms).await?)
     }
 
     async fn check_sender_history(

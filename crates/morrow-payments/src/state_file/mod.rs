@@ -33,7 +33,7 @@ pub(crate) use history::HistoryScan;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{Height, LogHeader, Network, Receipt};
 
-pub(crate) use summary::{CompetingAttempt, find_branch_end};
+pub(crate) use summary::CompetingAttempt;
 use summary::{NetworkState, Summary};
 pub(crate) use tables::Tables;
 use tokio::sync::{oneshot, watch};

@@ -125,6 +125,8 @@ fn seek_reaches_every_block_with_and_without_an_index() {
     let indexed = export(&store_blocks(&chain), 2, 6).unwrap();
     let mut version_1 = indexed[..indexed.len() - 5 * 8].to_vec();
     version_1[8] = 1;
+    // The count of handovers.
+    version_1.drain(60..64);
     for bytes in [indexed, version_1] {
         let mut archive =
             ArchiveReader::new(std::io::Cursor::new(bytes), &create_network()).unwrap();

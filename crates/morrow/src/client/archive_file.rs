@@ -32,6 +32,8 @@ impl ArchiveFile {
             )?)
         };
         let reader = open().context(error_context.clone())?;
+        // Without a valid handover, only the blocks that need its key fail.
+        let _ = reader.verify_handovers(&network, &verifier);
         Ok(Self {
             chain: ChainVerifier::new(network, verifier.clone(), *reader.get_heights().start()),
             reader,

@@ -121,6 +121,11 @@ impl NodeArguments {
             .map(|network_id| {
                 format!("the node is not in network {network_id}, which genesis defines")
             });
+        if let Some((network, _)) = genesis.as_ref().filter(|_| other_network.is_none())
+            && let Err(reason) = morrow_client::check_generation_id(&status.generation, network)
+        {
+            tracing::warn!("{reason}");
+        }
         if other_network.is_none() && (is_named || (status.is_ready && claims_membership(&status)))
         {
             return Ok(status);
@@ -225,8 +230,11 @@ impl ConnectionArguments {
     }
 
     pub fn load_genesis(&self) -> Result<(Genesis, LogVerifier)> {
-        let path = resolve_path(&self.genesis, &self.nodes.directory, GENESIS_FILE_NAME);
-        Ok(Genesis::load(&path)?)
+        Ok(Genesis::load(&self.get_genesis_path())?)
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        resolve_path(&self.genesis, &self.nodes.directory, GENESIS_FILE_NAME)
     }
 
     pub async fn get_status(&self) -> Result<proto::GetStatusResponse> {

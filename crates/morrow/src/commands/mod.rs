@@ -12,6 +12,7 @@ pub mod dkg;
 pub mod evidence;
 pub mod follow;
 pub mod gateway;
+pub mod genesis;
 pub mod init;
 pub mod keygen;
 pub mod observe;

@@ -25,6 +25,7 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct StatusReport {
     network_id: String,
+    generation: String,
     validator: u32,
     is_ready: bool,
     is_voting: bool,
@@ -60,7 +61,12 @@ struct StatusReport {
 pub fn run(arguments: Arguments) -> Result<()> {
     let status = run_async(1, arguments.nodes.get_status(&arguments.genesis))?;
     let report = StatusReport {
-        network_id: hex::encode(status.network_id),
+        network_id: hex::encode(&status.network_id),
+        generation: hex::encode(if status.generation.is_empty() {
+            status.network_id
+        } else {
+            status.generation
+        }),
         validator: status.validator_index,
         is_ready: status.is_ready,
         is_voting: status.is_voting,
@@ -104,6 +110,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "validator          {} ({readiness}, {voting}, {wholeness})\n\
          safe to stop one   {safety}\n\
          network            {}\n\
+         generation         {}\n\
          epoch              {} ({} members)\n\
          participation      {}\n\
          not seen in epoch  {:?}\n\
@@ -124,6 +131,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
          offenders          {:?}",
         report.validator,
         report.network_id,
+        report.generation,
         report.epoch,
         report.members.len(),
         report.participation.escape_debug(),

@@ -493,6 +493,7 @@ class Heartbeat(_message.Message):
     VALIDATOR_INDEX_FIELD_NUMBER: _builtins.int
     IS_READY_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -501,6 +502,8 @@ class Heartbeat(_message.Message):
     """Whether the validator is caught up and its latest durable block is recent."""
     epoch: _builtins.int
     """The validator's epoch."""
+    generation: _builtins.bytes
+    """The id of its generation. Empty before release 0.5.0, which means `network_id`."""
     def __init__(
         self,
         *,
@@ -508,10 +511,11 @@ class Heartbeat(_message.Message):
         validator_index: _builtins.int = ...,
         is_ready: _builtins.bool = ...,
         epoch: _builtins.int = ...,
+        generation: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["epoch", b"epoch", "is_ready", b"is_ready", "network_id", b"network_id", "validator_index", b"validator_index"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["epoch", b"epoch", "generation", b"generation", "is_ready", b"is_ready", "network_id", b"network_id", "validator_index", b"validator_index"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -872,6 +876,7 @@ class GetStatusResponse(_message.Message):
     EPOCH_FIELD_NUMBER: _builtins.int
     MEMBERS_FIELD_NUMBER: _builtins.int
     SIGNATURE_FIELD_NUMBER: _builtins.int
+    GENERATION_FIELD_NUMBER: _builtins.int
     PARTICIPATION_FIELD_NUMBER: _builtins.int
     UNCONFIRMED_MEMBERS_FIELD_NUMBER: _builtins.int
     DATA_USAGE_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
@@ -920,6 +925,8 @@ class GetStatusResponse(_message.Message):
     """The data budget of all lanes together. It also limits the upload of answers to peers."""
     epoch: _builtins.int
     """The current epoch. Genesis defines epoch 0."""
+    generation: _builtins.bytes
+    """The id of the generation. Empty before release 0.5.0, which means `network_id`."""
     participation: _builtins.str
     """"member", or why the validator only follows the log: "joiner", "departed", "missing-share",
     "unsupported-protocol" or "below-min-epoch".
@@ -994,6 +1001,7 @@ class GetStatusResponse(_message.Message):
         epoch: _builtins.int = ...,
         members: _abc.Iterable[_builtins.int] | None = ...,
         signature: Global___ClaimSignature | None = ...,
+        generation: _builtins.bytes = ...,
         participation: _builtins.str = ...,
         unconfirmed_members: _abc.Iterable[_builtins.int] | None = ...,
         data_usage_bytes_per_second: _builtins.int = ...,
@@ -1009,7 +1017,7 @@ class GetStatusResponse(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader", "signature", b"signature"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "indexed_heights", b"indexed_heights", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "prepared_protocol_versions", b"prepared_protocol_versions", "protocol_version", b"protocol_version", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upgrade_problem", b"upgrade_problem", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "generation", b"generation", "indexed_heights", b"indexed_heights", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "prepared_protocol_versions", b"prepared_protocol_versions", "protocol_version", b"protocol_version", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upgrade_problem", b"upgrade_problem", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__leader: _TypeAlias = _typing.Literal["leader"]  # noqa: Y015
     _WhichOneofArgType__leader: _TypeAlias = _typing.Literal["_leader", b"_leader"]  # noqa: Y015
@@ -1062,6 +1070,46 @@ class GetHandoverResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetHandoverResponse: _TypeAlias = GetHandoverResponse  # noqa: Y015
+
+@_typing.final
+class GetGenerationRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    AFTER_MS_FIELD_NUMBER: _builtins.int
+    after_ms: _builtins.int
+    """The `min_timestamp_ms` of the client's generation, or 0 for generation 0."""
+    def __init__(
+        self,
+        *,
+        after_ms: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_ms", b"after_ms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetGenerationRequest: _TypeAlias = GetGenerationRequest  # noqa: Y015
+
+@_typing.final
+class GetGenerationResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    GENERATION_FIELD_NUMBER: _builtins.int
+    generation: _builtins.bytes
+    """The first generation with a higher `min_timestamp_ms`, with its approvals. Empty if there is none."""
+    def __init__(
+        self,
+        *,
+        generation: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["generation", b"generation"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetGenerationResponse: _TypeAlias = GetGenerationResponse  # noqa: Y015
 
 @_typing.final
 class SubmitPackageRequest(_message.Message):

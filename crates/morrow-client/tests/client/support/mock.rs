@@ -13,8 +13,8 @@ use morrow_api::{
 use morrow_client::{Client, ClientConfig, Connector, FollowConfig, Follower, get_unix_ms};
 use morrow_crypto::SigningKey;
 use morrow_types::{
-    BlockChunk, DurableBlock, Handover, IdAge, LogPosition, Network, Parameters, Transfer,
-    TransferId, TransferKey, TransferPage, ValidatorIndex, encode,
+    BlockChunk, DurableBlock, Handover, IdAge, LogPosition, LogVerifier, Network, Parameters,
+    Transfer, TransferId, TransferKey, TransferPage, ValidatorIndex, encode,
 };
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -66,16 +66,14 @@ pub enum Behavior {
     Throttled,
     /// It has pruned every block, and sends its status after this many milliseconds.
     SlowStatus(u64),
-    /// It says expired, and serves the log and the handover from before the latest recovery.
+    /// It says expired, and serves the log and the handover from before the latest generation.
     Abandoned {
         is_ready: bool,
     },
-    /// It serves the blocks and the receipts from before the latest recovery.
+    /// It serves the blocks and the receipts from before the latest generation.
     AbandonedReceipts,
     /// It serves an abandoned receipt, also in place of the last one of a list, and sends no block.
     ReceiptReplaying,
-    /// It serves every receipt, but refuses to stream any block before the latest.
-    LatestBlockOnly,
 }
 
 #[derive(Clone)]
@@ -91,6 +89,8 @@ pub struct MockNetwork {
     pub network: Network,
     pub log: Arc<Mutex<TestLog>>,
     pub nodes: NodeList,
+    /// That of the genesis file from which new clients start.
+    verifier: LogVerifier,
     call_counts: Vec<Arc<AtomicUsize>>,
 }
 
@@ -116,6 +116,7 @@ impl MockNetwork {
             ..Parameters::default()
         };
         let mut log = TestLog::new(founder_count, parameters);
+        let verifier = (*log.verifier).clone();
         if behaviors.len() > founder_count {
             log.grow_network(behaviors.len());
         }
@@ -154,6 +155,7 @@ impl MockNetwork {
             network,
             log,
             nodes: NodeList::new(nodes),
+            verifier,
             call_counts,
         }
     }
@@ -163,16 +165,26 @@ impl MockNetwork {
         self.call_counts[index].load(Ordering::SeqCst)
     }
 
+    /// Gives later clients a genesis file with the log's generations and keys.
+    pub fn install_genesis(&mut self) {
+        let log = self.log.lock().unwrap();
+        (self.network, self.verifier) = (log.network, (*log.verifier).clone());
+    }
+
+    pub fn create_verifier(&self) -> Arc<LogVerifier> {
+        Arc::new(self.verifier.clone())
+    }
+
     /// Follows the log from the validators in index order.
     pub fn create_follower(&self, config: FollowConfig) -> Follower {
-        let verifier = self.log.lock().unwrap().verifier.clone();
+        let verifier = self.create_verifier();
         let connect = |node: &Node| Connector::new(&node.url, None).unwrap();
         let connectors = self.nodes.nodes.iter().map(connect).collect();
         Follower::new(self.network, verifier, connectors, config)
     }
 
     pub fn create_client(&self, config: ClientConfig) -> Client {
-        let verifier = self.log.lock().unwrap().verifier.clone();
+        let verifier = self.create_verifier();
         Client::new(self.network, verifier, &self.nodes, config).unwrap()
     }
 }
@@ -199,6 +211,12 @@ impl MockValidator {
         let log = self.log.lock().unwrap();
         let mut network = log.network;
         network.id.0[0] ^= u8::from(self.behavior == Behavior::Foreign);
+        if matches!(
+            self.behavior,
+            Behavior::Foreign | Behavior::Abandoned { .. } | Behavior::AbandonedReceipts
+        ) {
+            network.generation = network.id;
+        }
         ClaimSigner {
             network,
             epoch: self.get_own_handover(&log).map_or(0, Handover::get_epoch),
@@ -210,6 +228,7 @@ impl MockValidator {
         let ClaimSigner { network, epoch, .. } = self.create_signer();
         proto::Heartbeat {
             epoch,
+            generation: network.generation.0.to_vec().into(),
             network_id: network.id.0.to_vec().into(),
             validator_index: if self.behavior == Behavior::Alias {
                 0
@@ -406,10 +425,7 @@ impl Validator for MockValidator {
         request: Request<proto::StreamBlocksRequest>,
     ) -> Result<Response<Self::StreamBlocksStream>, Status> {
         self.accept_call().await?;
-        let is_old = || request.get_ref().from_height < self.list_blocks().len() as u64;
-        if self.behavior == Behavior::Pruned
-            || (self.behavior == Behavior::LatestBlockOnly && is_old())
-        {
+        if self.behavior == Behavior::Pruned {
             return Err(Status::out_of_range("the block was pruned"));
         }
         let (sender, receiver) = mpsc::channel(1);
@@ -464,6 +480,7 @@ impl Validator for MockValidator {
         };
         let mut status = proto::GetStatusResponse {
             epoch: heartbeat.epoch,
+            generation: heartbeat.generation,
             network_id: heartbeat.network_id,
             validator_index: heartbeat.validator_index,
             is_ready: !matches!(
@@ -496,6 +513,23 @@ impl Membership for MockValidator {
         Ok(Response::new(proto::GetHandoverResponse {
             handover: handover.map(encode).unwrap_or_default().into(),
             genesis: encode(&log.genesis).into(),
+        }))
+    }
+
+    async fn get_generation(
+        &self,
+        _: Request<proto::GetGenerationRequest>,
+    ) -> Result<Response<proto::GetGenerationResponse>, Status> {
+        let generation = self
+            .log
+            .lock()
+            .unwrap()
+            .genesis
+            .generations
+            .last()
+            .map(encode);
+        Ok(Response::new(proto::GetGenerationResponse {
+            generation: generation.unwrap_or_default().into(),
         }))
     }
 

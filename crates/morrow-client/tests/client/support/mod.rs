@@ -7,10 +7,12 @@ pub mod proxy;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use morrow_client::get_unix_ms;
 use morrow_crypto::{Bls, Dealing, Digest, SigningKey, deal_keys};
 use morrow_types::{
-    BlockBody, BlockChunk, CertifiedHeader, ClockState, Configuration, DurableBlock, Genesis,
-    Handover, Height, LogHeader, LogVerifier, MerkleTree, Network, Parameters, Receipt, Transfer,
+    AdminSignature, BlockBody, BlockChunk, CertifiedHeader, Checkpoint, ClockState, Configuration,
+    DurableBlock, Generation, Genesis, Handover, Height, LogHeader, LogVerifier, MemberCards,
+    MemberId, MemberReport, MerkleTree, Network, Parameters, Receipt, SignedGeneration, Transfer,
     TransferFields, TransferId, TransferKey, TransferList, View, get_quorum, hash_lane_indexes,
     hash_leaf,
 };
@@ -27,11 +29,12 @@ pub struct TestLog {
     pub handover: Option<Handover>,
     pub verifier: Arc<LogVerifier>,
     pub blocks: Vec<Arc<DurableBlock>>,
-    /// The whole log before the latest [`Self::recover_from`].
+    /// The whole log before the latest [`Self::start_generation`].
     pub previous_blocks: Vec<Arc<DurableBlock>>,
     pub previous_handover: Option<Handover>,
     /// Those of each new block.
     lane_indexes: Vec<u64>,
+    epoch: u64,
     dealing: Dealing,
     positions: HashMap<TransferKey, (usize, u32)>,
 }
@@ -46,6 +49,7 @@ impl TestLog {
             blocks: Vec::new(),
             lane_indexes: Vec::new(),
             dealing: deal_keys::<Bls>(validator_count, quorum, seed),
+            epoch: 0,
             positions: HashMap::new(),
             previous_blocks: Vec::new(),
             previous_handover: None,
@@ -70,32 +74,117 @@ impl TestLog {
         self.certify_handover(configuration);
     }
 
-    pub fn certify_handover(&mut self, configuration: Configuration) {
+    /// Like [`Self::grow_network`], into the next epoch and with a fresh group key.
+    pub fn replace_key(&mut self, member_count: usize) {
+        let mut configuration = Configuration::from_genesis(&deal_members(member_count).0);
+        let dealing = deal_keys::<Bls>(
+            member_count,
+            get_quorum(member_count),
+            [self.epoch as u8; 32],
+        );
+        let shares = dealing.public.get_public_shares().iter();
+        let change = &mut configuration.change;
+        (change.epoch, change.parameters) = (self.epoch + 1, self.network.parameters);
+        change.set_fresh_key(
+            shares
+                .map(|&it| MemberCards {
+                    current: it,
+                    next: it,
+                })
+                .collect(),
+        );
+        configuration.threshold = dealing.public.clone();
+        self.certify_handover(configuration);
+        self.dealing = dealing;
+    }
+
+    pub fn certify_handover(&mut self, mut configuration: Configuration) {
+        if !configuration.change.has_fresh_key() {
+            configuration.threshold = self.dealing.public.clone();
+        }
+        self.epoch = configuration.change.epoch;
         let header = LogHeader {
+            view: View::from_epoch(self.epoch),
             proposal: configuration.compute_digest(),
-            ..self
-                .append_block(morrow_client::get_unix_ms(), &[])
-                .certified
-                .header
+            ..self.append_block(get_unix_ms(), &[]).certified.header
         };
-        self.handover = Some(Handover {
+        self.blocks.pop();
+        self.append_handover(Handover {
             certified: self.certify(header),
             lane_indexes: self.lane_indexes.clone(),
             configuration: Arc::new(configuration),
-            earlier_links: Vec::new(),
+            earlier_links: self
+                .handover
+                .iter()
+                .flat_map(Handover::list_key_links)
+                .collect(),
         });
     }
 
-    /// Abandons the blocks above `height`. Later blocks certify that.
-    pub fn recover_from(&mut self, height: Height) {
+    fn append_handover(&mut self, handover: Handover) {
+        self.verifier.add_handover(&handover).unwrap();
+        self.blocks.push(Arc::new(handover.to_block()));
+        self.handover = Some(handover);
+    }
+
+    /// Lets the founders withdraw the blocks above `height`, which must be in epoch 0.
+    pub fn start_generation(&mut self, height: Height) {
         self.previous_blocks = self.blocks.clone();
         self.previous_handover = self.handover.take();
         self.blocks.truncate(height.0 as usize);
         self.positions.retain(|_, it| it.0 < self.blocks.len());
+        self.epoch += 1;
+        let mut configuration = Configuration::from_genesis(&self.genesis);
+        configuration.change.epoch = self.epoch;
+        let create_report = |member| MemberReport {
+            member,
+            nonce: Digest::ZERO,
+            durable_height: height,
+            voted_height: height,
+            prepared_ms: 0,
+        };
+        let generation = Generation {
+            format_version: 1,
+            network: self.network.id,
+            parent: self.network.generation,
+            kept: self.blocks.last().map(|it| Checkpoint {
+                certified: it.certified,
+                lane_indexes: it.lane_indexes.clone(),
+            }),
+            min_timestamp_ms: get_unix_ms() + 1,
+            kept_segments: Vec::new(),
+            reports: configuration
+                .change
+                .iter_member_ids()
+                .map(create_report)
+                .collect(),
+            kept_handover: None,
+            configuration: Arc::new(configuration),
+        };
+        let keys = deal_members(self.network.validator_count).1;
+        let approvals = (keys.iter().zip(0..)).map(|(key, id)| AdminSignature {
+            member: MemberId(id),
+            signature: key.sign(&generation.get_approval_message()),
+        });
+        self.genesis.trust.push(generation.to_trust_row());
+        self.genesis.generations.push(SignedGeneration {
+            approvals: approvals.collect(),
+            generation: generation.clone(),
+        });
+        self.network = self.genesis.to_network();
+        self.verifier = Arc::new(LogVerifier::new(self.genesis.to_trust_table().unwrap()).unwrap());
+        let mut handover = generation.to_handover(&self.network, self.network.initial_seed);
+        handover.certified = self.certify(handover.certified.header);
+        self.append_handover(handover);
+    }
+
+    /// Appends a block that lists a recovery, as release 0.4.0 wrote it.
+    pub fn append_recovery_block(&mut self) {
         let mut clock = ClockState::decode(&self.network, &self.lane_indexes);
-        (clock.recoveries).add_recovery(height, &hash_lane_indexes(&self.lane_indexes));
+        (clock.recoveries).add_recovery(Height(self.blocks.len() as u64), &Digest([1; 32]));
         self.lane_indexes = vec![0; self.network.validator_count];
         clock.encode(&mut self.lane_indexes);
+        self.append_block(get_unix_ms(), &[]);
     }
 
     pub fn append_block(
@@ -120,7 +209,7 @@ impl TestLog {
         let height = self.blocks.len() as u64 + 1;
         let header = LogHeader {
             height: Height(height),
-            view: View(height),
+            view: View::from_epoch(self.epoch).plus(height),
             timestamp_ms,
             proposal: Digest::ZERO,
             previous: previous.map_or(self.network.id, |header| header.compute_digest()),
@@ -145,7 +234,7 @@ impl TestLog {
         self.blocks[block_index].get_receipt(position)
     }
 
-    /// Returns the last receipt of the log before the latest recovery.
+    /// Returns the last receipt of the log before the latest generation.
     pub fn get_abandoned_receipt(&self) -> Receipt {
         self.previous_blocks.last().unwrap().get_receipt(0).unwrap()
     }

@@ -1,5 +1,4 @@
 mod attempts;
-mod branches;
 mod damage;
 mod files;
 mod formats;

@@ -126,7 +126,10 @@ async fn flood_network(arguments: &Arguments, records: mpsc::Sender<Record>) -> 
             refused: BinaryHeap::new(),
             report: Report::default(),
         };
+        let verifier = verifier.clone();
         tasks.push(tokio::spawn(async move {
+            // The stream reports a node that is down, and a key that is still unknown.
+            let _ = connector.get_handover(None, &network, &verifier).await;
             let result = flooder.run_stream(&connector).await;
             let report = flooder.finish();
             (result.map(|()| report)).with_context(|| connector.get_url().to_owned())

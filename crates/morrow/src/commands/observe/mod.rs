@@ -70,7 +70,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             api = Some(replica.serve_api(config, genesis.key_origin)?);
             tracing::info!(network_id = %network.id, height, api = %address, "observer started");
         }
-        let observer = Arc::new(Observer::new(replica, network, verifier.into(), sources));
+        let observer = Arc::new(Observer::new(replica, network, verifier.into(), sources)?);
         let reload = {
             let (observer, arguments) = (observer.clone(), arguments.clone());
             move || reload_files(&observer, api.as_ref(), &arguments)

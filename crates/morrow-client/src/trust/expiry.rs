@@ -18,7 +18,7 @@ impl ExpiryRule {
         }
     }
 
-    /// Adopts the members of a verified `configuration`. After a recovery, it can be an earlier one.
+    /// Adopts the members of a verified `configuration`.
     pub fn enter_epoch(&mut self, Configuration { change, .. }: &Configuration) {
         self.members = change
             .members

@@ -1,0 +1,156 @@
+"""Asks the listed nodes whether the client's generation has ended.
+
+Withdrawn blocks still verify under the previous genesis file, so an old block waits for a check.
+The rules are those of the Rust client, which `docs/client-guide.md` describes.
+"""
+
+import math
+import random
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from concurrent.futures import Future, wait
+from contextlib import suppress
+from functools import partial
+
+from ._block_time import fetch_first_chunk
+from ._connection import Connection
+from ._documents import decode_generation
+from ._group_keys import fetch_latest_handover, fetch_missing_keys
+from ._hedging import FETCH_ERRORS, ask_validators, start_thread
+from ._membership import Membership
+from ._proto import morrow_pb2 as proto
+from .errors import GenerationEndedError
+from .header import CertifiedHeader
+from .network import get_fault_count
+
+# In units of Δ, how long a block or a check shows that the generation continues.
+_CHECK_LIFETIME = 30
+_MIN_CHECK_LIFETIME_S = 1.0
+_MAX_CHECK_LIFETIME_S = 30.0
+_CALL_TIMEOUT_S = 5.0
+# How long a later handover is awaited before the client stops.
+_HANDOVER_TIMEOUT_S = 2.0
+# While no block arrives, this many random nodes are asked at this interval.
+_POLL_NODE_COUNT = 3
+_POLL_INTERVAL_S = 1.0
+
+
+class GenerationCheck:
+    """Shared by all of a client's followers and requests."""
+
+    def __init__(self, membership: Membership, connections: Sequence[Connection]) -> None:
+        self._membership = membership
+        self._connections = connections
+        self._check_lock = threading.Lock()
+        self._checked_at = self._polled_at = -math.inf
+        self._queue_lock = threading.Lock()
+        # Each queue has one thread, so a hostile source delays only its own receipts.
+        self._queues: dict[Connection, deque[tuple[CertifiedHeader, Future[bool]]]] = {}
+
+    def is_known_current(self, timestamp_ms: int) -> bool:
+        """Returns whether a block of that time needs no check."""
+        age_s = min(abs(time.time() - timestamp_ms / 1000), time.monotonic() - self._checked_at)
+        return age_s <= self._get_lifetime_s()
+
+    def check_block(self, timestamp_ms: int) -> None:
+        """Raises `StoppedError` if a block of that time must not reach the application."""
+        if not self.is_known_current(timestamp_ms):
+            self.check_generation()
+        self._membership.require_running()
+
+    def check_generation(self) -> None:
+        """Asks the nodes, unless that was done recently. Raises `StoppedError` or nothing."""
+        with self._check_lock:
+            if time.monotonic() - self._checked_at > self._get_lifetime_s():
+                self._query_nodes()
+                self._checked_at = time.monotonic()
+        self._membership.require_running()
+
+    def poll_nodes(self) -> None:
+        """Asks a few nodes in the background. Raises the `StoppedError` of an earlier poll."""
+        self._membership.require_running()
+        if time.monotonic() >= self._polled_at + _POLL_INTERVAL_S:
+            self._polled_at, count = time.monotonic(), min(_POLL_NODE_COUNT, len(self._connections))
+            for connection in random.sample(self._connections, count):
+                start_thread(partial(self._check_node, connection))
+
+    def start_receipt_check(self, source: Connection, certified: CertifiedHeader) -> "Future[bool]":
+        """The result is whether the client has the key of `certified`, and has not stopped."""
+        future = Future[bool]()
+        with self._queue_lock:
+            if source not in self._queues:
+                start_thread(partial(self._run_receipt_checks, source))
+            self._queues.setdefault(source, deque()).append((certified, future))
+        return future
+
+    def _run_receipt_checks(self, source: Connection) -> None:
+        while True:
+            with self._queue_lock:
+                if not self._queues[source]:
+                    del self._queues[source]
+                    return
+                certified, future = self._queues[source].popleft()
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(self._check_receipt(source, certified))
+                except Exception as error:
+                    future.set_exception(error)
+
+    def _check_receipt(self, source: Connection, certified: CertifiedHeader) -> bool:
+        with suppress(*FETCH_ERRORS):
+            if fetch_missing_keys(self._membership, source, certified):
+                self.check_block(certified.header.timestamp_ms)
+                return True
+            self._check_node(source)
+        return False
+
+    def _get_lifetime_s(self) -> float:
+        lifetime_s = _CHECK_LIFETIME * self._membership.latest.parameters.delay_bound_ms / 1000
+        return min(max(lifetime_s, _MIN_CHECK_LIFETIME_S), _MAX_CHECK_LIFETIME_S)
+
+    def _query_nodes(self) -> None:
+        """Ends at a new block, or once more nodes are ready than can be hostile."""
+        ready_count, fault_count = 0, max(1, get_fault_count(len(self._connections)))
+
+        def has_stopped() -> bool:
+            return self._membership.stop_error is not None
+
+        for is_ready, has_new_block in ask_validators(
+            self._connections, self._query_node, has_stopped
+        ):
+            ready_count += is_ready
+            if has_new_block or ready_count > fault_count:
+                return
+
+    def _query_node(self, connection: Connection) -> tuple[bool, bool]:
+        status = self._check_node(connection)
+        # A stopped log cannot gain a recovery, so its last block is downloaded only once.
+        if status.durable_height and (status.is_ready or self._checked_at == -math.inf):
+            with suppress(*FETCH_ERRORS):
+                membership, height = self._membership, status.durable_height
+                header, chunk = fetch_first_chunk(membership, connection, height, _CALL_TIMEOUT_S)
+                membership.check_recoveries(header, chunk.lane_indexes)
+                return status.is_ready, self.is_known_current(header.timestamp_ms)
+        return status.is_ready, False
+
+    def _check_node(self, connection: Connection) -> proto.GetStatusResponse:
+        """Returns the status of a node in the client's generation, or else an empty one."""
+        membership, status = self._membership, connection.fetch_status(_CALL_TIMEOUT_S)
+        row = membership.network.trust.rows[-1]
+        if (status.generation or membership.network.id) == row.generation:
+            return status
+        generation = decode_generation(
+            connection.fetch_generation(_CALL_TIMEOUT_S, row.min_timestamp_ms)
+        )
+        if not membership.knows_current_members() or membership.is_ended_by(generation):
+            # The signers may have retired in a handover that this node hides.
+            calls = [
+                start_thread(partial(fetch_latest_handover, membership, it))
+                for it in self._connections
+            ]
+            wait(calls, _HANDOVER_TIMEOUT_S)
+            if membership.is_ended_by(generation):
+                membership.stop_client(GenerationEndedError(generation.kept_height, generation.id))
+        return proto.GetStatusResponse()

@@ -1,0 +1,211 @@
+"""Clients and ledgers of a log whose generation or group key changes."""
+
+import json
+import pickle
+import subprocess
+import time
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from fake_documents import replace_key, start_generation
+from fake_log import create_receipt
+from mock_network import (
+    MockNetwork,
+    MockValidator,
+    Responder,
+    create_responder,
+    create_streamer,
+    encode_receipt,
+)
+from morrow_client import (
+    Acknowledged,
+    Block,
+    Found,
+    GenerationEndedError,
+    NotYetKnown,
+    StoppedError,
+    Unknown,
+    UnknownCause,
+)
+from morrow_client._proto import morrow_pb2 as proto
+from test_ledger import LEDGER, compute_balances, read_balances, run_ledger
+from test_membership import EXPIRED, assert_no_expiry
+
+DENY = create_responder(proto.TransferResult(not_yet_known=proto.NotYetKnown()))
+
+
+def serve_log(
+    mock: MockNetwork, validators: Sequence[MockValidator], generation: bytes = b""
+) -> None:
+    for validator in validators:
+        validator.streamer, validator.network = (
+            create_streamer(mock.log.blocks[:]),
+            mock.log.network,
+        )
+        validator.status.durable_height, validator.generation = len(mock.log.blocks), generation
+        validator.status.generation = mock.log.network.trust.generation
+
+
+def append_old_blocks(mock: MockNetwork) -> list[Block]:
+    mock.log.start_ms -= 3_600_000
+    blocks = [mock.log.append_block([mock.log.create_transfer(it)]) for it in range(3)]
+    serve_log(mock, mock.validators)
+    return blocks
+
+
+def withdraw_blocks(mock: MockNetwork, first_index: int = 1) -> Block:
+    """Keeps block 1, and orders the next transfer again. Earlier validators keep the old log."""
+    transfers, document = (
+        mock.log.blocks[1].transfers,
+        start_generation(mock.log, 1, range(len(mock.validators))),
+    )
+    block = mock.log.append_block(transfers)
+    serve_log(mock, mock.validators[first_index:], document)
+    return block
+
+
+def create_receipt_responder(block: Block) -> Responder:
+    return create_responder(proto.TransferResult(receipt=encode_receipt(create_receipt(block, 0))))
+
+
+@pytest.mark.parametrize(
+    ("count", "outdated_count", "is_ready"), [(4, 1, True), (4, 1, False), (7, 4, True)]
+)
+def test_follower_takes_no_withdrawn_block(count: int, outdated_count: int, is_ready: bool) -> None:
+    """The outdated validators answer first. The hostile f of them claim to be ready."""
+    with closing(MockNetwork(count)) as mock:
+        append_old_blocks(mock)
+        outdated_client = mock.create_ordered_client()
+        withdraw_blocks(mock, outdated_count)
+        for validator in mock.validators[count // 3 : outdated_count]:
+            validator.status.is_ready = False
+        for validator in mock.validators[outdated_count:]:
+            validator.status_delay_s, validator.status.is_ready = 2.5, is_ready
+        with pytest.raises(GenerationEndedError, match=mock.log.network.trust.generation.hex()):
+            next(outdated_client.follow(2))
+        assert list(mock.create_ordered_client().follow(1, 2)) == mock.log.blocks
+
+
+@pytest.mark.parametrize("read_count", [1, 3])
+def test_follower_stops_with_or_without_buffered_blocks(mock: MockNetwork, read_count: int) -> None:
+    expected, blocks = append_old_blocks(mock), mock.create_client().follow()
+    assert [next(blocks) for _ in range(read_count)] == expected[:read_count]
+    time.sleep(1.1)
+    withdraw_blocks(mock)
+    with pytest.raises(GenerationEndedError, match="ended at height 1"):
+        next(blocks)
+
+
+def test_replayed_receipt_is_refused_before_the_acceptance(mock: MockNetwork) -> None:
+    lost, client = append_old_blocks(mock)[1], mock.create_client()
+    withdraw_blocks(mock)
+    mock.set_responders(create_receipt_responder(lost))
+    outcome, fields = client.submit(lost.transfers[0]), lost.transfers[0].fields
+    assert isinstance(outcome, Unknown)
+    assert outcome.cause is UnknownCause.STOPPED
+    with pytest.raises(GenerationEndedError):
+        client.get_receipt(fields.sender, fields.id)
+    with pytest.raises(GenerationEndedError):
+        client.submit(lost.transfers[0])
+
+
+def test_replayed_receipt_is_refused_after_the_acceptance(mock: MockNetwork) -> None:
+    kept, lost, _ = append_old_blocks(mock)
+    replacement = withdraw_blocks(mock)
+    for block, expected in (kept, Found(create_receipt(kept, 0))), (lost, NotYetKnown()):
+        mock.set_responders(create_receipt_responder(block), DENY)
+        fields = block.transfers[0].fields
+        assert mock.create_client().get_receipt(fields.sender, fields.id) == expected
+    mock.set_responders(*map(create_receipt_responder, (lost, replacement)))
+    (transfer,) = lost.transfers
+    assert mock.create_client().submit(transfer) == Acknowledged(create_receipt(replacement, 0))
+    assert isinstance(mock.create_client(1).submit(transfer), Unknown)
+
+
+def test_one_reachable_node_suffices(mock: MockNetwork) -> None:
+    expected = append_old_blocks(mock)
+    for validator in mock.validators[1:]:
+        validator.server.stop(None).wait()
+    assert list(mock.create_client().follow(1, 3)) == expected
+
+
+def test_log_that_lists_a_recovery_is_refused_until_it_has_a_generation(mock: MockNetwork) -> None:
+    append_old_blocks(mock)
+    mock.log.lane_indexes = [0] * (4 + 8) + [0, 3, 1000]
+    mock.log.append_block([])
+    serve_log(mock, mock.validators)
+    with pytest.raises(StoppedError, match="block 4 lists a recovery"):
+        next(mock.create_client().follow())
+    serve_log(mock, mock.validators, start_generation(mock.log, 4))
+    assert list(mock.create_client().follow(1, 4)) == mock.log.blocks
+
+
+def replace_key_twice(mock: MockNetwork) -> Block:
+    """Returns a block under the last key."""
+    replace_key(mock.log)
+    handover, block = replace_key(mock.log), mock.log.append_block([mock.log.create_transfer(0)])
+    serve_log(mock, mock.validators)
+    for validator in mock.validators:
+        validator.handover = handover
+    return block
+
+
+def test_every_call_learns_the_missing_keys(mock: MockNetwork) -> None:
+    networks = [pickle.loads(pickle.dumps(mock.log.network)) for _ in range(3)]
+    block = replace_key_twice(mock)
+    mock.set_responders(create_receipt_responder(block))
+    mock.validators[0].handover = b""
+    receipt, fields = create_receipt(block, 0), block.transfers[0].fields
+    mock.log.network = networks[0]
+    assert list(mock.create_client().follow(1, 3)) == mock.log.blocks
+    mock.log.network = networks[1]
+    assert mock.create_client().get_receipt(fields.sender, fields.id) == Found(receipt)
+    mock.log.network = networks[2]
+    outcome = mock.create_client(1).submit(receipt.transfer, timeout_s=1)
+    assert isinstance(outcome, Unknown)
+    assert outcome.cause is UnknownCause.NO_ANSWER
+    assert mock.create_client().submit(receipt.transfer) == Acknowledged(receipt)
+
+
+def test_hostile_quorum_of_a_retired_key_confirms_no_expiry(mock: MockNetwork) -> None:
+    replace_key(mock.log)
+    mock.set_responders(EXPIRED)
+    assert_no_expiry(mock)
+
+
+def test_ledger_keeps_the_keys_that_it_has_learned(mock: MockNetwork, tmp_path: Path) -> None:
+    mock.write_directory(tmp_path)
+    replace_key_twice(mock)
+    assert run_ledger(tmp_path / "ledger.db", tmp_path, 0, 3) == ""
+    mock.log.append_block([])
+    serve_log(mock, mock.validators)
+    for validator in mock.validators:
+        validator.handover = b""
+    assert run_ledger(tmp_path / "ledger.db", tmp_path, 0, 4) == ""
+
+
+def test_ledger_reverses_withdrawn_entries_only_after_the_acceptance(
+    mock: MockNetwork, tmp_path: Path
+) -> None:
+    database, blocks, old_genesis = (
+        tmp_path / "ledger.db",
+        append_old_blocks(mock),
+        mock.log.genesis,
+    )
+    transfers = [block.transfers[0] for block in blocks]
+    mock.write_directory(tmp_path)
+    assert run_ledger(database, tmp_path, 0, 3) == ""
+    withdraw_blocks(mock)
+    assert "the generation ended at height 1" in run_ledger(database, tmp_path, 0, 4)
+    assert read_balances(database) == compute_balances(transfers)
+    mock.write_directory(tmp_path)
+    assert run_ledger(database, tmp_path, 0, 2) == ""
+    assert read_balances(database) == compute_balances(transfers[:2])
+    output = subprocess.check_output([*LEDGER, "withdrawn", f"--database={database}"], text=True)
+    withdrawn_ids = [json.loads(line)["transfer_id"] for line in output.splitlines()]
+    assert withdrawn_ids == [str(it.fields.id) for it in transfers[1:]]
+    (tmp_path / "genesis.json").write_text(json.dumps(old_genesis))
+    assert "the genesis file is outdated" in run_ledger(database, tmp_path, 0, 3)
