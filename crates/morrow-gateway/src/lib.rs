@@ -128,15 +128,22 @@ impl Server {
     }
 
     /// Serves `listener` until `stop` completes, and then lets the requests in progress finish.
+    /// The end of the generation stops it too, as an error.
     pub async fn serve_requests(&self, listener: TcpListener, stop: impl Future) -> Result<()> {
         let max_connection_count = server::reserve_descriptors()?;
         let monitor = tokio::spawn(health::monitor_health(self.clone()));
         let server = server::serve_connections(self.clone(), listener, max_connection_count);
         let server = tokio::spawn(server);
-        stop.await;
+        let wait_until_stopped =
+            |gateway: Arc<Gateway>| async move { gateway.client.wait_until_stopped().await };
+        let stop_cause = tokio::select! {
+            _ = stop => None,
+            cause = self.run_with_current_settings(wait_until_stopped) => Some(cause),
+        };
         self.get_gateway().shutdown.cancel();
         server.await?;
         monitor.abort();
+        stop_cause.map_or(Ok(()), Err)?;
         let gateway = self.get_gateway();
         let read = timeout(FINAL_READ_TIMEOUT, gateway.payer.read_past_payments()).await;
         if let Err(error) = read

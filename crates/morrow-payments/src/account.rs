@@ -4,6 +4,7 @@
 //! depends on the exact spelling, so the log tells the key's holder which spelling a transfer paid.
 
 use std::collections::HashSet;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
@@ -22,6 +23,8 @@ pub struct Account {
     pub network: Network,
     pub schedule: SlotSchedule,
     pub tag_key: TagKey,
+    /// Set once the state file must be in `network.generation`.
+    pub requires_generation: AtomicBool,
     signer: LabeledSigner,
     /// The signatures of the recorded attempts that this process is sending. Recognizing them here
     /// spares the record's thread a signature for each payment.
@@ -43,6 +46,7 @@ impl Account {
             schedule: SlotSchedule::new(network, &sender),
             tag_key: TagKey::new(key),
             signer: LabeledSigner::new(key),
+            requires_generation: AtomicBool::new(false),
             in_flight: Mutex::default(),
         }
     }

@@ -41,7 +41,7 @@ pub use payer::{Payer, PayerConfig, StoredReceipts};
 pub use payment::{FieldSet, Order, Origin, Payment};
 pub use policy::{PaymentPolicy, PolicyViolation};
 pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
-pub use state_file::{Settlement, StateFile};
+pub use state_file::{LostPayment, Settlement, StateFile};
 pub use status::{NextAction, PaymentStatus, ReferenceStatus, Refusal, UnknownResult};
 pub use timestamp::{InvalidTimestamp, Timestamp};
 

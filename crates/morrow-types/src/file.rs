@@ -104,8 +104,15 @@ impl Genesis {
     pub fn parse(text: &str) -> Result<(Self, LogVerifier), FileErrorCause> {
         let genesis: Self = parse_strict_json(text)?;
         genesis.validate(&GroupVerifier::new(&genesis.threshold.get_group_key())?)?;
-        let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
+        let verifier = genesis.create_verifier()?;
         Ok((genesis, verifier))
+    }
+
+    /// Returns the verifier of the keys and generations that this genesis lists.
+    pub fn create_verifier(&self) -> Result<LogVerifier, TrustError> {
+        let mut verifier = LogVerifier::new(self.to_trust_table()?)?;
+        verifier.generation = self.get_latest_generation().cloned().map(Into::into);
+        Ok(verifier)
     }
 
     /// Returns the text of the genesis file.

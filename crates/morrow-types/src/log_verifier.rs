@@ -7,8 +7,8 @@ use std::sync::{Arc, PoisonError, RwLock};
 use morrow_crypto::{CertificateVerifier, Curve, GroupKey, GroupVerifier, KeyError};
 
 use crate::{
-    Certificate, CertifiedHeader, ChangeError, EpochRecord, Handover, KeyLink, MAX_EARLIER_LINKS,
-    Network, ProofError, Subject, TrustError, TrustTable,
+    Certificate, CertifiedHeader, ChangeError, EpochRecord, Generation, Handover, KeyLink,
+    MAX_EARLIER_LINKS, Network, ProofError, Subject, TrustError, TrustTable,
 };
 
 /// Checks the durability certificate of a header.
@@ -41,6 +41,8 @@ pub type KeyLoader =
 pub struct LogVerifier {
     load_key: KeyLoader,
     state: RwLock<Arc<PreparedTable>>,
+    /// The genesis file's latest generation. After a later one, no node may serve its members.
+    pub(crate) generation: Option<Arc<Generation>>,
 }
 
 struct PreparedTable {
@@ -107,7 +109,16 @@ impl LogVerifier {
     /// Like [`Self::new`], for any verifier.
     pub fn with_key_loader(table: TrustTable, load_key: KeyLoader) -> Result<Self, KeyError> {
         let state = RwLock::new(Arc::new(PreparedTable::new(table, None, &load_key)?));
-        Ok(Self { load_key, state })
+        Ok(Self {
+            load_key,
+            state,
+            generation: None,
+        })
+    }
+
+    /// Returns the document of the latest generation in the genesis file, if that has one.
+    pub fn get_generation_document(&self) -> Option<&Generation> {
+        self.generation.as_deref()
     }
 
     /// Returns the table, with every key learned so far.
@@ -293,6 +304,7 @@ impl Clone for LogVerifier {
         };
         Self {
             load_key: self.load_key.clone(),
+            generation: self.generation.clone(),
             state: RwLock::new(Arc::new(copy)),
         }
     }

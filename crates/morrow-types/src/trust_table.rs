@@ -189,11 +189,15 @@ impl TrustTable {
         self.rows.iter().any(|row| row.generation == generation)
     }
 
-    /// Returns the lowest height for which `other` selects another generation or key.
-    pub fn find_divergence(&self, other: &Self) -> Option<Height> {
-        let heights = self.rows.iter().chain(&other.rows);
-        (heights.map(|row| row.first_height))
-            .filter(|&height| self.get_row(height) != other.get_row(height))
+    /// Returns the lowest height for which `other` selects another generation.
+    pub fn find_generation_change(&self, other: &Self) -> Option<Height> {
+        let heights = self
+            .rows
+            .iter()
+            .chain(&other.rows)
+            .map(|row| row.first_height);
+        heights
+            .filter(|&it| self.get_row(it).generation != other.get_row(it).generation)
             .min()
     }
 

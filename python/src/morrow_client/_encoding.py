@@ -11,6 +11,8 @@ from .errors import FormatError
 
 FORMAT_VERSION = 1
 MAX_TEXT_FILE_BYTES = 16 * 1024 * 1024
+# As the optional fields of a `Record`, for an object of which the client needs only a part.
+ANY_FIELDS = "*"
 
 StrPath = str | os.PathLike[str]
 
@@ -86,7 +88,8 @@ class Record:
             raise FormatError(f"{name} is not a JSON object")
         if missing := set(required.split()) - value.keys():
             raise FormatError(f"{name} lacks the fields {sorted(missing)}")
-        if unknown := value.keys() - set(required.split() + optional.split()):
+        unknown = value.keys() - set(required.split() + optional.split())
+        if unknown and optional != ANY_FIELDS:
             raise FormatError(f"{name} has the unknown fields {sorted(unknown)}")
         self._name = name
         self._fields: dict[str, object] = value

@@ -54,7 +54,10 @@ class Membership:
             with suppress(ProofError):
                 self.apply_handover(generation.kept_handover)
         message = encode_text("morrow/v1/generation-approval") + generation.id
-        admin_keys = self.latest.admin_keys
+        epoch, admin_keys = self.latest.epoch, self.latest.admin_keys
+        if epoch < self.network.generation_epoch:
+            # No node of a sibling generation serves the handover into this one.
+            epoch, admin_keys = self.network.generation_epoch, self.network.generation_admins
         approval_count = sum(
             verify_signature(key, message, generation.approvals[member_id])
             for member_id, key in admin_keys.items()
@@ -63,7 +66,7 @@ class Membership:
         return (
             generation.network_id == self.network.id
             and generation.min_timestamp_ms > self.network.trust.rows[-1].min_timestamp_ms
-            and self.knows_current_members()
+            and epoch >= self.network.trust.epoch
             and approval_count >= len(admin_keys) - get_fault_count(len(admin_keys))
         )
 

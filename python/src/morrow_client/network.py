@@ -1,10 +1,12 @@
 """The genesis file, from which a client takes everything that it trusts."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Self
 
 from . import _bls
 from ._encoding import (
+    ANY_FIELDS,
     Record,
     StrPath,
     encode_integer,
@@ -68,6 +70,9 @@ class Network:
     )
     # The rows in the genesis file. `trust` also has the first row, and the keys learned since.
     later_rows: tuple[TrustRow, ...] = field(default=(), repr=False)
+    # By member id, the admin keys of the file's latest generation, and the epoch that it starts.
+    generation_admins: Mapping[int, bytes] = field(default_factory=dict, repr=False, compare=False)
+    generation_epoch: int = field(default=0, repr=False)
     trust: TrustTable = field(init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
@@ -105,6 +110,7 @@ class Network:
         ]
         network_id = hash_value("morrow/v1/genesis", b"".join(parts))
         identities = tuple(member[-32:] for member in members)
+        generation_epoch, generation_admins = _read_generation_admins(genesis)
         return cls(
             network_id,
             polynomial[0],
@@ -113,6 +119,8 @@ class Network:
             identities,
             is_development=origin == "dealer",
             later_rows=read_rows(genesis),
+            generation_admins=generation_admins,
+            generation_epoch=generation_epoch,
         )
 
     @property
@@ -177,3 +185,16 @@ def _read_threshold(genesis: Record, validator_count: int) -> tuple[list[bytes],
             f"expected {quorum} and {validator_count}"
         )
     return polynomial, public_shares
+
+
+def _read_generation_admins(genesis: Record) -> tuple[int, dict[int, bytes]]:
+    has_documents = genesis.has_field("generations")
+    documents = genesis.get_records("generations", "generation approvals") if has_documents else []
+    if not documents:
+        return 0, {}
+    generation = documents[-1].get_record("generation", "configuration", ANY_FIELDS)
+    configuration = generation.get_record("configuration", "change threshold")
+    change = configuration.get_record("change", "epoch members", ANY_FIELDS)
+    members = change.get_records("members", "id admin_key", ANY_FIELDS)
+    keys = {it.get_integer("id", 16): it.get_bytes("admin_key", 32) for it in members}
+    return change.get_integer("epoch", 64), keys

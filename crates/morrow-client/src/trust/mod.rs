@@ -33,12 +33,16 @@ pub struct TrustState {
 }
 
 impl TrustState {
-    /// Knows no members until it gets genesis or a handover.
+    /// In generation 0, it knows no members until it gets genesis or a handover.
     pub fn new(network: Network, verifier: Arc<LogVerifier>) -> Self {
+        let latest = verifier.get_generation_document().map(|it| VerifiedEpoch {
+            configuration: it.configuration.clone(),
+            handover_height: it.get_kept_height().plus(1),
+        });
         Self {
             network,
             verifier,
-            latest: None,
+            latest,
         }
     }
 

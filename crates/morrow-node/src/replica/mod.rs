@@ -15,7 +15,7 @@ use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
 use morrow_service::sockets::bind_listener;
 use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
-use morrow_types::{Configuration, Genesis, KeyOrigin, LogVerifier, Network, ValidatorIndex, View};
+use morrow_types::{Configuration, Genesis, KeyOrigin, Network, ValidatorIndex, View};
 use tokio::sync::mpsc;
 
 pub use self::sink::BlockSink;
@@ -64,7 +64,7 @@ impl Replica {
             Arc::new(FileDisk::open(directory)?),
             validator.unwrap_or(OBSERVER_OWNER),
         );
-        let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
+        let verifier = genesis.create_verifier()?;
         let abandoned = enter_generation(disk.clone(), genesis, &verifier, owner)
             .with_context(|| format!("cannot open data directory {}", directory.display()))?;
         for archive in abandoned.unwrap_or_default().archive_names {

@@ -29,7 +29,7 @@ async fn compare_with_log(
     let latest = latest.context("no validator could be reached")?;
     // While the log is shorter than the record, only its latest header shows the loss.
     state_file.check_headers(vec![latest]).await?;
-    for &(height, timestamp_ms) in anchors.imported_blocks.keys() {
+    for &(height, timestamp_ms) in &anchors.imported_blocks {
         compare_block(client, state_file, height).await?;
         // From now on, a loss of this block is also one of the last transfer.
         let removal = state_file.execute(move |tables| {

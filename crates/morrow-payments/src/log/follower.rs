@@ -277,7 +277,9 @@ impl LogFollower {
             // The log may have become shorter than the cursor, which the latest header shows.
             None => drop(self.fetch_latest_height().await?),
         }
+        let verifier = self.client.get_verifier().clone();
         let commit = self.state_file.execute(move |tables| {
+            tables.synchronize_trust(&verifier)?;
             for receipt in &receipts {
                 tables.settle_logged_transfer(receipt, stores_receipts)?;
             }

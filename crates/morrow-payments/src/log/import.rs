@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use morrow_client::{ChainError, VerifiedBlock};
+use morrow_client::{ChainError, VerifiedBlock, check_recoveries};
 use morrow_types::{
-    BranchPosition, ClockState, Height, LogHeader, Network, Receipt, TransferId, hash_lane_indexes,
+    ClockState, Height, LogHeader, Network, Receipt, TransferId, hash_lane_indexes,
 };
 
 use crate::StateFile;
@@ -45,8 +45,6 @@ pub struct LogImport<'a> {
     state_file: &'a StateFile,
     /// The headers of the first and the latest block.
     headers: Option<(LogHeader, LogHeader)>,
-    /// That of the latest block.
-    position: BranchPosition,
     /// The entry of the record's `imported_blocks` for the blocks in `headers`.
     anchor: Option<(Height, u64)>,
     uncommitted_headers: Vec<LogHeader>,
@@ -60,7 +58,6 @@ impl<'a> LogImport<'a> {
         Self {
             state_file,
             headers: None,
-            position: BranchPosition::default(),
             anchor: None,
             uncommitted_headers: Vec::new(),
             transfers: Vec::new(),
@@ -76,37 +73,25 @@ impl<'a> LogImport<'a> {
             hash_lane_indexes(lane_indexes) == header.lanes_digest,
             ChainError::WrongLaneIndexes(header.height)
         );
-        let position =
-            BranchPosition::from_block(self.state_file.get_network(), &header, lane_indexes);
+        check_recoveries(self.state_file.get_network(), &header, lane_indexes)?;
         let receipts = block.list_receipts(&self.state_file.account.sender);
-        self.add_contents(header, position, receipts).await
+        self.add_contents(header, receipts).await
     }
 
-    /// Adds the block with `header` at `position`, in which the account has `receipts`.
+    /// Adds the block with `header`, in which the account has `receipts`.
     pub(crate) async fn add_contents(
         &mut self,
         header: LogHeader,
-        position: BranchPosition,
         receipts: Vec<Receipt>,
     ) -> Result<()> {
         let continued = self
             .headers
             .filter(|(_, last)| last.height.plus(1) == header.height);
-        // Across such a gap, the record checks each archive as if it were imported separately.
-        let is_undecidable = position.recoveries.is_block_undecidable(&self.position)
-            && position.timestamp_ms > self.position.timestamp_ms;
         ensure!(
-            (is_undecidable || !position.conflicts_with(&self.position))
-                && continued.is_none_or(|(_, last)| last.compute_digest() == header.previous),
-            "the archived blocks {} and {} are on different branches, because the network has lost blocks. Use archives that were exported after the loss",
-            self.position.height,
+            continued.is_none_or(|(_, last)| last.compute_digest() == header.previous),
+            "the archived block {} does not follow the previous one, so the archives are from different logs",
             header.height
         );
-        // A commit checks only its last block, which may have evicted the branches of earlier ones.
-        if position.recoveries != self.position.recoveries && !self.uncommitted_headers.is_empty() {
-            self.commit().await?;
-        }
-        self.position = position;
         self.anchor = continued.and(self.anchor);
         self.uncommitted_headers.push(header);
         self.headers = Some((continued.map_or(header, |(first, _)| first), header));
@@ -124,24 +109,14 @@ impl<'a> LogImport<'a> {
         let Some((first, last)) = self.headers else {
             return Ok(());
         };
-        // An abandoned block could otherwise contradict a current record, and so end its use.
-        let position = self.position.clone();
-        let check = (self.state_file)
-            .execute(move |it| Ok(it.get_cursor().anchors.check_archived_block(&position)));
-        check.await??;
         let headers = std::mem::take(&mut self.uncommitted_headers);
-        let block_keys = Vec::from_iter(headers.iter().map(|it| (it.height, it.timestamp_ms)));
         self.state_file.check_headers(headers).await?;
         let transfers = std::mem::take(&mut self.transfers);
-        let recoveries = self.position.recoveries.clone();
-        let branch_id = recoveries.get_branch_id(last.height);
         let previous_anchor = self.anchor;
         let commit = self.state_file.execute(move |tables| {
             tables
                 .get_cursor()
-                .anchors
-                .update_imported_branches(&recoveries);
-            (tables.get_cursor()).trust_archived_blocks(first.height, &last, recoveries)?;
+                .trust_archived_blocks(first.height, last.height);
             let mut anchor = previous_anchor;
             let cursor = tables.get_cursor();
             if !transfers.is_empty()
@@ -162,11 +137,7 @@ impl<'a> LogImport<'a> {
             let anchor = anchor.filter(|_| cursor.next_height != last.height.plus(1));
             let blocks = &mut cursor.anchors.imported_blocks;
             previous_anchor.inspect(|it| _ = blocks.remove(it));
-            blocks.extend(anchor.map(|it| (it, branch_id)));
-            // The archive certifies the branch of each block that an earlier import has listed.
-            for key in block_keys {
-                blocks.entry(key).and_modify(|it| *it = branch_id);
-            }
+            blocks.extend(anchor);
             Ok(anchor)
         });
         self.anchor = commit.await?;

@@ -89,6 +89,8 @@ impl LogReader {
         timeout: Option<Duration>,
         stores_receipts: bool,
     ) -> Self {
+        // The job precedes every decision. If it fails, so do they, or the follower's next commit.
+        drop(state_file.synchronize_trust(client.get_verifier().clone()));
         Self {
             quorum_reader: QuorumReader::new(client.clone()),
             client,

@@ -173,6 +173,9 @@ impl PaymentRun<'_> {
         let age =
             head.map(|head| network.get_id_age(id.get_created_ms(), head.header.timestamp_ms));
         let cause = match age {
+            _ if let Some(stop) = self.log.client.get_stop_cause() => {
+                UnknownResult::Blocked(stop.to_string())
+            }
             Some(IdAge::Expired) if needs_proof => UnknownResult::SkippedAttempt { id, cause },
             // Only a migrated id can be early, because others are made from block time.
             Some(IdAge::TooEarly) => UnknownResult::EarlyId(id),

@@ -18,9 +18,16 @@ pub struct LostBlocks;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the validators cannot confirm that the log still has the blocks that the state file has read, up to height {0}. If the network has lost blocks since, as after a restore of all validators, move the file away and run `morrow reconcile --adopt-state`. Otherwise run `morrow reconcile` with an --archive of that height, or with --skip-pruned"
+    "the validators cannot confirm that the log still has the blocks that the state file has read, up to height {0}. If the network has lost blocks since, as after a restore of all validators, move the file away and run `morrow reconcile --adopt-state`. Otherwise run `morrow reconcile` with an --archive of that height, or with --skip-pruned {next_height}",
+    next_height = .0.plus(1)
 )]
 pub struct UnconfirmedCursor(pub Height);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is in generation {0}, which is not the latest one of the genesis file. Start again with the current genesis file"
+)]
+pub struct OtherGeneration(pub morrow_crypto::Digest);
 
 /// Returns a [`Damaged`] error with `cause`.
 pub fn create_damage_error(cause: String) -> anyhow::Error {
@@ -64,7 +71,9 @@ impl From<&anyhow::Error> for TransactionError {
     fn from(error: &anyhow::Error) -> Self {
         Self {
             message: format!("{error:#}"),
-            is_damage: error.is::<Damaged>() || error.is::<LostBlocks>(),
+            is_damage: error.is::<Damaged>()
+                || error.is::<LostBlocks>()
+                || error.is::<OtherGeneration>(),
         }
     }
 }

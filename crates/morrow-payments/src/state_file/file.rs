@@ -92,6 +92,7 @@ pub(super) fn create_tables(connection: &Connection, summary: &Summary) -> Resul
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     connection.execute_batch(include_str!("schema.sql"))?;
     connection.execute_batch(include_str!("payments.sql"))?;
+    connection.execute_batch(include_str!("lost_payments.sql"))?;
     connection.execute("INSERT INTO account VALUES (x'', 0, 0)", ())?;
     summary.write_row(connection)
 }

@@ -16,6 +16,7 @@ mod summary;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -37,6 +38,7 @@ pub(crate) use summary::CompetingAttempt;
 use summary::{NetworkState, Summary};
 pub(crate) use tables::Tables;
 use tokio::sync::{oneshot, watch};
+pub use trust::LostPayment;
 
 use crate::account::Account;
 use crate::{LogSpan, Reference, Timestamp};
@@ -184,13 +186,14 @@ impl StateFile {
         )?;
         self.execute(move |tables| {
             let header = &receipt.certified.header;
-            tables.get_cursor().check_receipt_header(header)?;
             tables.get_cursor().anchors.retain_last_transfer();
             tables.put_receipt(&receipt)?;
             let is_new = tables.settle_transfer(&receipt, false)?;
             if is_new {
                 let anchors = &mut tables.get_cursor().anchors;
-                anchors.add_imported_block(header.height, header.timestamp_ms);
+                anchors
+                    .imported_blocks
+                    .insert((header.height, header.timestamp_ms));
             }
             Ok(is_new)
         })

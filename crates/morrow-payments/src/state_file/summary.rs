@@ -1,18 +1,19 @@
 //! The one row from which a transaction verifies everything else that it reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, PublicKey};
-use morrow_types::{BranchPosition, Height, LogHeader, RecoveryHistory};
+use morrow_types::{Height, LogHeader};
 use rangemap::{RangeMap, RangeSet};
 use rusqlite::Connection;
 
 use super::damage::{UnconfirmedCursor, create_damage_error};
 use super::index::IndexRoot;
+use super::trust::StoredTrust;
 use crate::Timestamp;
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
@@ -72,6 +73,7 @@ pub struct NetworkState {
     /// A transfer of the key whose random id the file lacks.
     pub unknown_id: Option<[u8; 16]>,
     pub anchors: Anchors,
+    pub(super) trust: StoredTrust,
 }
 
 /// What ties the file to one history of the log after the block with `timestamp_ms` is pruned.
@@ -83,91 +85,20 @@ pub struct Anchors {
     pub last_transfer_ms: u64,
     /// The user has supplied or skipped the blocks below this height, so they need no confirmation.
     pub trusted_height: Height,
-    /// The branch of the log, which each recovery starts, whose end the file has last reached.
-    pub branch_id: u64,
-    /// The most recoveries that the file has seen a block certify.
-    recoveries: RecoveryHistory,
-    /// The earliest timestamp of such a block. The abandoned blocks are older.
-    recovered_ms: u64,
     /// The height and the digest of a block at which the cursor has stood, normally the last.
-    last_block: Option<(Height, Digest)>,
+    pub(super) last_block: Option<(Height, Digest)>,
     /// The height and the timestamp of each block that has supplied a payment offline, and has not
     /// been compared with the log. Nothing links it to the cursor or to the last transfer.
-    /// The value is the id of a branch whose log has the block, so only a recovery that ends that
-    /// branch below the block's height can abandon it.
-    pub imported_blocks: BTreeMap<(Height, u64), u64>,
-}
-
-/// Returns the last height that the log with `recoveries` shares with the branch `branch_id`, or 0
-/// if that branch is not listed.
-pub fn find_branch_end(recoveries: &RecoveryHistory, branch_id: u64) -> Height {
-    let mut branch_ends = recoveries.iter_heights().chain([Height(u64::MAX - 1)]);
-    branch_ends
-        .find(|it| recoveries.get_branch_id(*it) == branch_id)
-        .unwrap_or_default()
+    pub imported_blocks: BTreeSet<(Height, u64)>,
 }
 
 impl Anchors {
-    /// Returns the height above which `recoveries` have abandoned the file's blocks, unless it has
-    /// read them after the recovery.
-    pub fn find_branch_end(&self, recoveries: &RecoveryHistory) -> Height {
-        find_branch_end(recoveries, self.branch_id)
-    }
-
-    /// Adopts the branch of the block with `header`, which certifies `recoveries`.
-    pub fn set_branch(&mut self, header: &LogHeader, recoveries: RecoveryHistory) {
-        self.branch_id = recoveries.get_branch_id(header.height);
-        self.update_imported_branches(&recoveries);
-        if recoveries == self.recoveries {
-            self.recovered_ms = self.recovered_ms.min(header.timestamp_ms);
-        } else if !self.recoveries.extends_history(&recoveries) {
-            (self.recoveries, self.recovered_ms) = (recoveries, header.timestamp_ms);
-        }
-    }
-
-    /// Moves each imported block that `recoveries` keep to their latest branch, before a later block
-    /// evicts the id of the earlier one.
-    pub fn update_imported_branches(&mut self, recoveries: &RecoveryHistory) {
-        for ((height, _), branch_id) in &mut self.imported_blocks {
-            if *height <= find_branch_end(recoveries, *branch_id) {
-                *branch_id = recoveries.get_branch_id(Height(u64::MAX));
-            }
-        }
-    }
-
     /// Adds the block of the last transfer to `imported_blocks`, before an import replaces it.
     pub fn retain_last_transfer(&mut self) {
         if self.last_transfer_ms > 0 && self.last_transfer_height >= self.trusted_height {
-            self.add_imported_block(self.last_transfer_height, self.last_transfer_ms);
+            self.imported_blocks
+                .insert((self.last_transfer_height, self.last_transfer_ms));
         }
-    }
-
-    /// Lists a block that no recovery before the file's branch has abandoned. An existing entry keeps
-    /// its branch, because the file may have adopted a later one without a check of that block.
-    pub fn add_imported_block(&mut self, height: Height, timestamp_ms: u64) {
-        (self.imported_blocks.entry((height, timestamp_ms))).or_insert(self.branch_id);
-    }
-
-    /// Returns whether a recovery that the file knows of may have abandoned a block of unknown branch.
-    fn may_be_abandoned(&self, height: Height, timestamp_ms: u64) -> bool {
-        let fork_height = self.recoveries.iter_heights().next();
-        fork_height.is_some_and(|it| height > it) && timestamp_ms < self.recovered_ms
-    }
-
-    /// Fails if a recovery that the file knows of has abandoned the archived `block`.
-    pub fn check_archived_block(&self, block: &BranchPosition) -> Result<()> {
-        // If `block` has evicted the file's latest recovery, its timestamp decides, as for a receipt.
-        let is_fork_evicted = (self.recoveries.iter_heights().last())
-            .is_some_and(|it| block.recoveries.is_branch_evicted(it.plus(1)))
-            && self.recoveries.iter_heights().next() == block.recoveries.iter_heights().next();
-        ensure!(
-            !self.recoveries.excludes_block(block)
-                || (is_fork_evicted && !self.may_be_abandoned(block.height, block.timestamp_ms))
-                || self.recoveries.is_branch_evicted(block.height),
-            "block {} of the archive and the state file are on different branches, because the network has lost blocks. Use an archive that was exported after the loss",
-            block.height
-        );
-        Ok(())
     }
 }
 
@@ -202,7 +133,7 @@ impl NetworkState {
         let mut imported =
             (anchors.imported_blocks).range((header.height, 0)..=(header.height, u64::MAX));
         if is_unlinked
-            || imported.any(|((_, timestamp_ms), _)| *timestamp_ms != header.timestamp_ms)
+            || imported.any(|(_, timestamp_ms)| *timestamp_ms != header.timestamp_ms)
             || (anchors.last_transfer_ms > 0
                 && contradicts(anchors.last_transfer_height, anchors.last_transfer_ms))
         {
@@ -227,40 +158,12 @@ impl NetworkState {
         }
     }
 
-    /// Accepts the archived blocks from `first_height` to `last`, which certifies `recoveries`, without
-    /// a confirmation by the validators. Fails if they continue the cursor on another branch.
-    pub fn trust_archived_blocks(
-        &mut self,
-        first_height: Height,
-        last: &LogHeader,
-        recoveries: RecoveryHistory,
-    ) -> Result<()> {
-        if !(first_height..=last.height.plus(1)).contains(&self.next_height) {
-            return Ok(());
+    /// Accepts the archived blocks from `first_height` to `last_height` without a confirmation by the
+    /// validators, if they continue the cursor.
+    pub fn trust_archived_blocks(&mut self, first_height: Height, last_height: Height) {
+        if (first_height..=last_height.plus(1)).contains(&self.next_height) {
+            self.anchors.trusted_height = last_height.plus(1);
         }
-        let read_height = self.next_height.minus(1);
-        let is_compared = self.get_timestamp_height() >= Some(first_height);
-        ensure!(
-            is_compared
-                || read_height <= self.anchors.find_branch_end(&recoveries)
-                || self.anchors.recoveries.extends_history(&recoveries),
-            UnconfirmedCursor(read_height)
-        );
-        self.anchors.trusted_height = last.height.plus(1);
-        self.anchors.set_branch(last, recoveries);
-        Ok(())
-    }
-
-    /// Fails if the network may have lost the block of a receipt, whose `header` names no branch.
-    pub(super) fn check_receipt_header(&self, header: &LogHeader) -> Result<()> {
-        ensure!(
-            !self
-                .anchors
-                .may_be_abandoned(header.height, header.timestamp_ms),
-            "the network has lost blocks, and block {} may be one of them. Pass an --archive of that height instead, exported after the loss",
-            header.height
-        );
-        Ok(())
     }
 
     /// Accepts the blocks below the cursor without a confirmation by the validators.

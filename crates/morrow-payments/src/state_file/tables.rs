@@ -47,6 +47,7 @@ impl<'a> Tables<'a> {
         };
         tables.network_number = tables.add_network(account.network.id)?;
         tables.check_lost_blocks()?;
+        tables.check_generation()?;
         Ok(tables)
     }
 
@@ -87,6 +88,7 @@ impl<'a> Tables<'a> {
                 blocks_since_timestamp: 0,
                 unknown_id: None,
                 anchors: Anchors::default(),
+                trust: Default::default(),
             });
             self.paid_count_changes.push(0);
             let statement = "INSERT INTO networks (number, id) VALUES (?, ?)";

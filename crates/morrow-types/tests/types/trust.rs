@@ -213,9 +213,12 @@ fn merge_adopts_only_a_later_table_and_refuses_a_conflict() {
     }
     let result = short.clone().merge(&create_table(&[(12, 2), (30, 3)]));
     assert_eq!(result, Err(TrustError::ConflictingKey(Height(11))));
-    assert_eq!(long.find_divergence(&siblings[0]), Some(Height(21)));
-    assert_eq!(siblings[0].find_divergence(&siblings[1]), Some(Height(6)));
-    assert_eq!(long.find_divergence(&long), None);
+    assert_eq!(long.find_generation_change(&siblings[0]), Some(Height(21)));
+    assert_eq!(
+        siblings[0].find_generation_change(&siblings[1]),
+        Some(Height(6))
+    );
+    assert_eq!(long.find_generation_change(&short), None);
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl AccountArguments {
         connection: &ConnectionArguments,
     ) -> Result<StateFile> {
         let path = self.get_state_path();
-        let (genesis, _) = connection.load_genesis()?;
+        let (genesis, verifier) = connection.load_genesis()?;
         let state_file = StateFile::open(&path, key, &genesis.to_network(), false)?;
         // A snapshot of a running machine has everything by which a new key could be recognized.
         ensure!(
@@ -41,6 +41,7 @@ impl AccountArguments {
             path.display(),
             state_file.get_network().id
         );
+        state_file.synchronize_trust(verifier.into()).await?;
         Ok(state_file)
     }
 

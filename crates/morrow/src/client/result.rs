@@ -5,10 +5,12 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use morrow_client::ReceiptFile;
+use morrow_client::{ReceiptFile, ReceiptFileError};
 use morrow_crypto::PublicKey;
 use morrow_payments::{Conflict, Payment, Settlement};
-use morrow_types::{Amount, Height, LogVerifier, Network, Receipt, TransferId, read_text_file};
+use morrow_types::{
+    Amount, Height, LogVerifier, Network, ProofError, Receipt, TransferId, read_text_file,
+};
 use serde::Serialize;
 
 use crate::output::{print_json, print_line};
@@ -159,8 +161,25 @@ pub fn read_receipt_file(
 ) -> Result<Receipt> {
     let file: ReceiptFile = morrow_types::parse_strict_json(&read_text_file(path)?)
         .with_context(|| format!("{} is not a receipt file", path.display()))?;
-    file.verify(network, verifier)
-        .with_context(|| format!("{} is not valid", path.display()))
+    file.verify(network, verifier).map_err(|error| {
+        let verdict = describe_refusal(&error, verifier);
+        anyhow::Error::new(error).context(format!("{} {verdict}", path.display()))
+    })
+}
+
+fn describe_refusal(error: &ReceiptFileError, verifier: &LogVerifier) -> &'static str {
+    let table = verifier.get_table();
+    match error {
+        ReceiptFileError::Proof(ProofError::UnknownKey { .. }) => {
+            "cannot be checked with this genesis file, so run `morrow genesis update`"
+        }
+        ReceiptFileError::Proof(ProofError::InvalidCertificate(height))
+            if table.get_row(*height).generation != table.get_network_id() =>
+        {
+            "is not valid, as is the case for a receipt that a generation has withdrawn"
+        }
+        _ => "is not valid",
+    }
 }
 
 /// Writes `receipt` for `morrow verify`. An existing file is kept, and must have the same contents.

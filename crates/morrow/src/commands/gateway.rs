@@ -132,6 +132,10 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             "genesis defines network {network_id}, expected {}",
             network.id
         );
+        ensure!(
+            client.get_network().generation == network.generation,
+            "genesis has another generation, which needs a restart of the gateway"
+        );
         Ok(create_settings(
             client,
             credentials,

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_ok};
 use morrow_client::{Client, ClientConfig, Connector};
 use morrow_crypto::Digest;
-use morrow_types::{Genesis, LogVerifier};
+use morrow_types::Genesis;
 use serde_json::json;
 
 use crate::client::connection::ConnectionArguments;
@@ -135,7 +135,7 @@ async fn fetch_generations(
             let sibling_id = last.generation.compute_id();
             genesis.trust.retain(|row| row.generation != sibling_id);
         }
-        genesis = genesis.with_generation(signed, &LogVerifier::new(genesis.to_trust_table()?)?)?;
+        genesis = genesis.with_generation(signed, &genesis.create_verifier()?)?;
         if genesis.to_network().generation == id {
             return Ok(genesis);
         }
@@ -145,10 +145,7 @@ async fn fetch_generations(
 
 /// Asks every node separately, so that a second chain of keys is noticed whichever answers first.
 async fn add_keys(genesis: Genesis, connectors: Vec<Connector>) -> Result<Genesis> {
-    let (network, verifier) = (
-        genesis.to_network(),
-        LogVerifier::new(genesis.to_trust_table()?)?,
-    );
+    let (network, verifier) = (genesis.to_network(), genesis.create_verifier()?);
     let fetch_table = async |connector: &Connector| {
         let verifier = verifier.clone();
         let status = connector.get_status().await?;

@@ -7,7 +7,9 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::Digest;
-use morrow_payments::{LogImport, LogSpan, Payer, PayerConfig, Reference, StateFile, Timestamp};
+use morrow_payments::{
+    LogImport, LogSpan, LostPayment, Payer, PayerConfig, Reference, StateFile, Timestamp,
+};
 use morrow_types::{Height, LogVerifier, TransferId};
 use serde_json::json;
 
@@ -83,6 +85,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Some(network_id) => account.adopt_state_file(&key, &network, network_id).await?,
             None => account.open_state_file(&key, &arguments.connection).await?,
         };
+        state_file.synchronize_trust(verifier.clone()).await?;
         if let Some(previous_id) = arguments.switch_network {
             state_file.switch_network(previous_id).await?;
         }
@@ -163,6 +166,8 @@ async fn import_archives(
     let mut previous_span: Option<LogSpan> = None;
     for path in paths {
         let mut archive = ArchiveFile::open(path, *state_file.get_network(), verifier.clone())?;
+        // The file must have the archive's keys before any payment that they certify.
+        state_file.synchronize_trust(verifier.clone()).await?;
         while let Some(block) = archive.read_block()? {
             import.add_block(&block).await?;
         }
@@ -188,11 +193,13 @@ async fn print_summary(state_file: &StateFile, is_json: bool) -> Result<()> {
     let paid_count = state_file.count_paid_references().await?;
     let files = state_file.list_unfinished_files().await?;
     let files = Vec::from_iter(files.iter().map(Timestamp::to_string));
+    let lost_payments = state_file.list_lost_payments().await?;
     if is_json {
         let unknown: Vec<&str> = unknown.iter().map(Reference::as_str).collect();
         return print_json(&json!({
             "paid_count": paid_count,
             "unknown_references": unknown,
+            "lost_payments": lost_payments,
             "unfinished_files": files,
         }));
     }
@@ -200,6 +207,18 @@ async fn print_summary(state_file: &StateFile, is_json: bool) -> Result<()> {
         "{paid_count} references are paid on this network, and {} have an unknown result",
         unknown.len()
     ))?;
+    for LostPayment {
+        reference,
+        id,
+        height,
+        ..
+    } in lost_payments
+    {
+        let reference = reference.map_or("of another copy".to_owned(), |it| format!("{it:?}"));
+        print_line(format_args!(
+            "lost      {reference}, id {id}, withdrawn from height {height}"
+        ))?;
+    }
     for created in files {
         print_line(format_args!(
             "the file that was created at {created} is unfinished"

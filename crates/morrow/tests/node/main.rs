@@ -29,6 +29,7 @@ mod peer_connections;
 mod privacy;
 #[cfg(feature = "simulation")]
 mod protocol_upgrade;
+mod readers;
 mod reconfigure;
 mod signals;
 mod signatures;

@@ -28,8 +28,31 @@ const EXTENSION_PREFIX: &[u8] = b"morrow/summary/5";
 #[derive(Default, BorshDeserialize)]
 struct Extension {
     /// By network number.
-    anchors: Vec<Anchors>,
+    anchors: Vec<OldAnchors>,
     competing_attempts: BTreeMap<[u8; 16], BTreeMap<Box<str>, CompetingAttempt>>,
+}
+
+#[derive(BorshDeserialize)]
+struct OldAnchors {
+    last_transfer_height: Height,
+    last_transfer_ms: u64,
+    trusted_height: Height,
+    /// A branch id, the recoveries and their time. A generation's kept segments replace them.
+    _branch: (u64, Vec<(Height, u64)>, u64),
+    last_block: Option<(Height, Digest)>,
+    imported_blocks: BTreeMap<(Height, u64), u64>,
+}
+
+impl From<OldAnchors> for Anchors {
+    fn from(old: OldAnchors) -> Self {
+        Self {
+            last_transfer_height: old.last_transfer_height,
+            last_transfer_ms: old.last_transfer_ms,
+            trusted_height: old.trusted_height,
+            last_block: old.last_block,
+            imported_blocks: old.imported_blocks.into_keys().collect(),
+        }
+    }
 }
 
 /// An unused file has further bytes, which name a marker file that is no longer read.
@@ -67,7 +90,8 @@ pub fn migrate_in_place(connection: &Connection, account: &Account, version: u32
         "ALTER TABLE payments RENAME TO old_payments;
          DELETE FROM index_nodes;
          UPDATE networks SET paid_count = 0;",
-        include_str!("../payments.sql")
+        include_str!("../payments.sql"),
+        include_str!("../lost_payments.sql")
     ))?;
     convert_summary(old, extension, version).write_row(connection)?;
 
@@ -129,7 +153,8 @@ fn convert_summary(old: OldSummary, extension: Extension, version: u32) -> Summa
             flags: old.flags,
             blocks_since_timestamp: old.blocks_since_timestamp,
             unknown_id: old.unknown_id,
-            anchors: anchors.next().unwrap_or_default(),
+            anchors: anchors.next().map(Anchors::from).unwrap_or_default(),
+            trust: Default::default(),
         };
         if version == 4 {
             network.flags = 0;

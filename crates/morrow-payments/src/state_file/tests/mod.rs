@@ -2,6 +2,7 @@ mod attempts;
 mod damage;
 mod files;
 mod formats;
+mod generations;
 mod restores;
 mod spellings;
 

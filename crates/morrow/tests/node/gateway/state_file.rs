@@ -220,18 +220,30 @@ fn reload_during_an_outage_does_not_change_whether_receipts_are_served() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
+fn gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
     let mut network = start_with_backups(&[]);
     let account = Account::generate(&network, "bank");
-    let gateway = GatewayProcess::start(&network, &account, "");
+    let mut gateway = GatewayProcess::start(&network, &account, "");
     gateway.client.pay_until_acknowledged(1..=1);
     send_signal(gateway.child.id(), Signal::STOP);
     restore_backups(&mut network);
+    send_signal(gateway.child.id(), Signal::CONT);
+    wait_until("the gateway exits", || {
+        gateway.child.try_wait().unwrap().is_some()
+    });
+    assert_eq!(gateway.child.wait().unwrap().code(), Some(1));
+    assert!(
+        gateway
+            .read_log()
+            .contains("the generation ended at height")
+    );
     for index in 0..4 {
         network.stop_validator(index, Signal::KILL);
     }
-    send_signal(gateway.child.id(), Signal::CONT);
-    let (status, _) = gateway.client.look_up("r1");
-    assert_ne!(status, 200, "known issue: it sees an ordinary outage");
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "--timeout 2");
+    gateway.reload_config();
+    assert_eq!(gateway.client.look_up("r1").0, 503);
+    network.start_validators(0..4);
+    gateway.client.pay_until_acknowledged(1..=1);
+    account.assert_paid(&network, [1]);
 }

@@ -57,14 +57,14 @@ fn slow_read_of_the_log_ends_at_the_timeout_and_resumes_in_the_next_run() {
 
 #[test]
 fn state_file_that_has_read_lost_blocks_is_refused() {
-    let mut network = start_with_backups(&[]);
+    let mut network = start_with_unused_copies();
     let [behind, ahead] = ["behind", "ahead"].map(|name| Account::generate(&network, name));
     let height = network.run_json(&behind.format_single("r1", 1))[0]["height"]
         .as_u64()
         .unwrap();
     network.read_blocks(0, height + 50);
     network.run_json(&ahead.format_command("reconcile", ""));
-    restore_backups(&mut network);
+    start_second_log(&mut network);
     for (account, min_height) in [(&ahead, 1), (&behind, height + 50)] {
         network.read_blocks(0, min_height);
         for reference in ["r2", "r1"] {
@@ -80,6 +80,22 @@ fn state_file_that_has_read_lost_blocks_is_refused() {
     behind.assert_paid(&network, [1]);
 }
 
+fn start_with_unused_copies() -> TestNetwork {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir unused; cp -a validator-? unused");
+    network.start_validators(0..VALIDATOR_COUNT);
+    network
+}
+
+/// Rolls every validator back without a generation, which only a comparison of headers can show.
+fn start_second_log(network: &mut TestNetwork) {
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::KILL);
+    }
+    network.run_script("rm -r validator-?; mv unused/* .");
+    network.start_validators(0..VALIDATOR_COUNT);
+}
+
 pub fn start_with_backups(flags: &[&str]) -> TestNetwork {
     let mut network = TestNetwork::start(flags);
     for index in 0..VALIDATOR_COUNT {
@@ -90,24 +106,26 @@ pub fn start_with_backups(flags: &[&str]) -> TestNetwork {
     network
 }
 
+/// Starts a new generation from the backups. `previous.json` is the genesis file before it.
 pub fn restore_backups(network: &mut TestNetwork) {
     for index in 0..VALIDATOR_COUNT {
         network.stop_validator(index, Signal::KILL);
     }
     network.run_script(
-        "for path in validator-*; do rm -r $path/data; mv $path/backup $path/data; done",
+        "for path in validator-[0-3]; do rm -r $path/data; mv $path/backup $path/data; done",
     );
+    network.run_script("cp genesis.json previous.json");
     network.start_new_generation();
 }
 
 #[test]
 fn repeat_of_a_lost_payment_is_refused() {
-    let mut network = start_with_backups(&[]);
+    let mut network = start_with_unused_copies();
     let [early, late] = ["early", "late"].map(|name| Account::generate(&network, name));
     network.read_blocks(0, 50);
     network.run_json(&early.format_single("r1", 1));
     let height = network.run_json(&late.write_rows(&network, [1]))[0]["height"].take();
-    restore_backups(&mut network);
+    start_second_log(&mut network);
     let output = network.run_client(&early.format_single("r1", 1));
     assert_failure(&output, 1, "has replaced blocks");
     network.read_blocks(0, height.as_u64().unwrap());
@@ -123,7 +141,10 @@ fn follower_takes_no_block_from_a_holder_of_the_abandoned_branch() {
         "observe --directory . --data-directory observer --to-height {height}"
     ));
     restore_backups(&mut network);
-    network.start_observer(&format!("--node http://{}", network.get_address(TWIN, 1)));
+    network.start_observer(&format!(
+        "--genesis previous.json --node http://{}",
+        network.get_address(TWIN, 1)
+    ));
     let read_log = |indexes: &[usize]| {
         let format_flag =
             |index: &usize| format!(" --node http://{}", network.get_address(*index, 1));
@@ -131,12 +152,20 @@ fn follower_takes_no_block_from_a_holder_of_the_abandoned_branch() {
         network.run_json(&format!("follow --directory . --to-height {height}{flags}"))
     };
     let expected = read_log(&[0]);
-    assert_ne!(read_log(&[OBSERVER]), expected);
+    let command = format!(
+        "follow --directory . --to-height {height} --timeout 1 {}",
+        network.get_node_flag(OBSERVER)
+    );
+    assert_failure(&network.run_client(&command), 1, "is not valid");
+    assert_ne!(
+        network.run_json(&(command + " --genesis previous.json")),
+        expected
+    );
     assert_eq!(read_log(&[OBSERVER, 1, 2, 3]), expected);
 }
 
 #[test]
-fn archives_and_receipts_of_different_branches_are_not_joined() {
+fn archives_and_receipts_of_different_generations_are_not_joined() {
     let mut network = start_with_backups(&[]);
     let account = Account::generate(&network, "bank");
     network.run_json(&(account.format_single("r1", 1) + " --receipt lost.json"));
@@ -148,18 +177,20 @@ fn archives_and_receipts_of_different_branches_are_not_joined() {
     export_archive(&network, "start", 1, height);
     export_archive(&network, "rest", height + 1, height + 5);
     for (state, flags, expected_error) in [
-        (
-            "one",
-            "--archive lost --archive rest",
-            Some("on different branches"),
-        ),
-        ("two", "--archive lost", None),
-        ("two", "--archive rest", Some("has replaced blocks")),
+        ("one", "--archive lost --archive rest", Some("is not valid")),
+        ("two", "--archive lost --genesis previous.json", None),
+        ("two", "--archive rest", None),
+        ("three", "--receipt lost.json --genesis previous.json", None),
         ("daily", "--archive start", None),
         ("daily", "--archive rest", None),
         ("current", "", None),
-        ("current", "--archive lost", Some("on different branches")),
-        ("current", "--receipt lost.json", Some("may be one of them")),
+        ("current", "--archive lost", Some("is not valid")),
+        ("current", "--receipt lost.json", Some("is not valid")),
+        (
+            "current",
+            "--archive lost --genesis previous.json",
+            Some("the current genesis file"),
+        ),
         ("current", "--archive start --archive rest", None),
     ] {
         let flags = account.adopt_state(&network, state) + " " + flags;
@@ -168,6 +199,17 @@ fn archives_and_receipts_of_different_branches_are_not_joined() {
             Some(expected) => assert_failure(&network.run_client(&command), 1, expected),
             None => drop(network.run_json(&command)),
         }
+    }
+    for state in ["two", "three"] {
+        let summary =
+            &network.run_json(&account.format_command("reconcile", &format!("--state {state}")))[0];
+        assert_eq!(
+            (
+                summary["paid_count"].as_u64(),
+                summary["lost_payments"].as_array().unwrap().len()
+            ),
+            (Some(0), 1)
+        );
     }
     network.run_json(&(account.format_single("r1", 1) + " --state current"));
     account.assert_paid(&network, [1]);
@@ -181,73 +223,6 @@ fn export_archive(network: &TestNetwork, name: &str, first_height: u64, last_hei
     network.read_output(&format!(
         "archive export --data-directory {name}-data --genesis genesis.json --output {name} {range}"
     ));
-}
-
-/// The state files have not seen the recovery, so they accept each import.
-#[test]
-fn lost_import_is_noticed_below_a_current_one() {
-    let mut network = start_with_backups(&SHORT_LIFETIME);
-    let account = Account::generate(&network, "bank");
-    let pay_reference = |network: &TestNetwork, reference: &str, name: &str| {
-        let flags = account.adopt_state(network, &format!("{name}.state"))
-            + &format!(" --receipt {name}.json");
-        let output = network.run_json(&(account.format_single(reference, 1) + &flags));
-        output[0]["height"].as_u64().unwrap()
-    };
-    network.read_blocks(
-        0,
-        network.get_metric(0, "morrow_durable_height") as u64 + 20,
-    );
-    let lost_height = pay_reference(&network, "r1", "lost");
-    export_archive(&network, "lost", lost_height, lost_height);
-    restore_backups(&mut network);
-    network.read_blocks(0, lost_height);
-    let height = pay_reference(&network, "r2", "current");
-    export_archive(&network, "start", 1, lost_height - 1);
-    let import_and_repeat = |network: &TestNetwork, state: &str, imports: &[&str], reference| {
-        let flags = account.adopt_state(network, state) + " ";
-        for import in imports {
-            network.run_json(&account.format_command("reconcile", &(flags.clone() + import)));
-        }
-        network.run_client(&(account.format_single(reference, 1) + &flags))
-    };
-    let [lost, current] = ["--receipt lost.json", "--receipt current.json"];
-    for is_pruned in [false, true] {
-        if is_pruned {
-            prune_blocks(&mut network, VALIDATOR_COUNT, lost_height);
-            // The state files must be able to confirm their last transfer.
-            let flags = "--state current.state --receipt current.json";
-            let command = format!("{} {flags}", account.format_single("r3", 1));
-            std::fs::remove_file(network.directory.path().join("current.json")).unwrap();
-            assert!(network.run_json(&command)[0]["height"].as_u64() > Some(height));
-        }
-        let cases = [
-            [lost, current],
-            [current, lost],
-            ["--archive lost", current],
-        ];
-        for (index, imports) in cases.iter().enumerate() {
-            let output =
-                import_and_repeat(&network, &format!("{is_pruned}-{index}"), imports, "r1");
-            assert_failure(&output, 1, "has replaced blocks");
-        }
-        let reference = if is_pruned { "r3" } else { "r2" };
-        let output = import_and_repeat(&network, &format!("{is_pruned}"), &[current], reference);
-        assert!(output.status.success(), "{output:?}");
-    }
-    // The archive shows the file the recovery, and one node cannot confirm the pruned block.
-    write_lone_node_list(&network);
-    account.adopt_state(&network, "lone");
-    let state = "lone --nodes lone.json --validator 0";
-    for import in [lost, current, "--archive start"] {
-        let flags = format!("--state {state} {import}");
-        network.run_json(&account.format_command("reconcile", &flags));
-    }
-    let command = format!(
-        "{} --state {state} --timeout 5",
-        account.format_single("r1", 1)
-    );
-    assert_failure(&network.run_client(&command), 1, "have not confirmed");
 }
 
 /// Writes `lone.json`, in which only validator 0 is reachable.
@@ -278,7 +253,7 @@ fn client_that_reaches_one_node_pays_after_importing_a_pruned_receipt() {
     network.run_json(&(account.format_single("r2", 2) + " --nodes lone.json --validator 0"));
 }
 
-/// A start of all validators on copies of their directories is a recovery that loses no block.
+/// A move of all validators to copies of their directories needs a generation that loses no block.
 fn move_validators(network: &mut TestNetwork) {
     let height = network.get_metric(0, "morrow_durable_height") as u64;
     for index in 0..VALIDATOR_COUNT {
@@ -291,54 +266,34 @@ fn move_validators(network: &mut TestNetwork) {
     network.read_blocks(0, height + 4);
 }
 
-/// Returns an account that has paid `r1` on a branch that later recoveries have evicted.
-fn pay_on_evicted_branch() -> (TestNetwork, Account) {
+#[test]
+fn idle_readers_resume_after_many_generations() {
     let mut network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
+    let observe_log = |network: &TestNetwork| {
+        let height = network.get_metric(0, "morrow_durable_height") as u64;
+        network.read_output(&format!(
+            "observe --directory . --data-directory observer --to-height {height}"
+        ));
+        height
+    };
     move_validators(&mut network);
     network.run_json(&account.format_single("r1", 1));
+    network.write_file("offline.state", account.read_state());
+    observe_log(&network);
     (0..16).for_each(|_| move_validators(&mut network));
-    (network, account)
-}
-
-#[test]
-fn idle_key_pays_after_the_latest_block_has_evicted_its_branch() {
-    let (network, account) = pay_on_evicted_branch();
-    network.run_json(&account.format_single("r2", 2));
-    account.assert_paid(&network, [1, 2]);
-}
-
-#[test]
-fn file_on_an_evicted_branch_imports_a_current_archive() {
-    let (network, account) = pay_on_evicted_branch();
-    let height = network.get_metric(0, "morrow_durable_height") as u64;
+    let height = observe_log(&network);
     export_archive(&network, "current", height, height);
     export_archive(&network, "whole", 1, height);
-    for flags in ["--archive current", "--archive whole"] {
-        network.run_json(&account.format_command("reconcile", flags));
+    for name in ["current", "whole"] {
+        network.run_json(&account.format_command(
+            "reconcile",
+            &format!("--state offline.state --archive {name}"),
+        ));
     }
     network.run_json(&account.format_single("r2", 2));
-    account.assert_paid(&network, [1, 2]);
-}
-
-#[test]
-fn observer_on_an_evicted_branch_resumes_with_an_archive() {
-    let mut network = TestNetwork::start(&SHORT_LIFETIME);
-    let format_command =
-        |height| format!("observe --directory . --data-directory observer --to-height {height}");
-    move_validators(&mut network);
-    let stored_height = network.get_metric(0, "morrow_durable_height") as u64 + 2;
-    network.read_output(&format_command(stored_height));
-    (0..16).for_each(|_| move_validators(&mut network));
-    let height = network.get_metric(0, "morrow_durable_height") as u64;
-    export_archive(&network, "later", stored_height + 1, height);
-    prune_blocks(&mut network, VALIDATOR_COUNT, height);
-    assert_failure(
-        &network.run_client(&format_command(height)),
-        1,
-        "with --import",
-    );
-    network.read_output(&(format_command(height) + " --import later"));
+    network.run_json(&(account.write_rows(&network, 1..=3) + " --state offline.state"));
+    account.assert_paid(&network, 1..=3);
 }
 
 #[test]
@@ -375,13 +330,19 @@ fn hostile_member_cannot_hide_the_loss_of_a_block() {
     restore_backups(&mut network);
     network.read_blocks(0, height + 10);
     let (mut nodes, address) = (network.read_nodes(), network.get_address(TWIN, 0));
-    network.start_observer(&format!("--node http://{}", network.get_address(TWIN, 1)));
+    network.start_observer(&format!(
+        "--genesis previous.json --node http://{}",
+        network.get_address(TWIN, 1)
+    ));
     let observer_url = format!("http://{}", network.get_address(OBSERVER, 1));
     let _hostile_api = start_hostile_api(&address, observer_url, |_| ());
     nodes.nodes[0].url = format!("http://{address}");
     network.write_file("hostile.json", serde_json::to_vec(&nodes).unwrap());
-    let output = network.run_client(&(account.format_single("r1", 1) + " --nodes hostile.json"));
-    assert_failure(&output, 1, "has replaced blocks");
+    let command = account.format_single("r1", 1) + " --nodes hostile.json";
+    let output = network.run_client(&format!("{command} --genesis previous.json"));
+    assert_failure(&output, 1, "the generation ended");
+    network.run_json(&command);
+    account.assert_paid(&network, [1]);
 }
 
 #[test]
@@ -393,8 +354,10 @@ fn repeat_of_a_lost_payment_is_refused_during_an_outage() {
     for index in 0..VALIDATOR_COUNT {
         network.stop_validator(index, Signal::KILL);
     }
-    let output = network.run_client(&(account.format_single("r1", 1) + " --timeout 2"));
+    let command = account.format_single("r1", 1) + " --timeout 2";
+    let output = network.run_client(&format!("{command} --genesis previous.json"));
     assert_failure(&output, 1, "have not confirmed");
+    assert_failure(&network.run_client(&command), 1, "is unknown");
 }
 
 #[test]
@@ -415,12 +378,13 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     network
         .run_json(&(copied.format_single("r1", 1) + &copied.adopt_state(&network, "copy.state")));
     let paid_height = network.run_json(&idle.format_single("r1", 1))[0]["height"].take();
-    network.write_file("old-branch.state", idle.read_state());
-    // With branch 0, its last transfer was lost and then replaced at the same height.
-    reset_anchors(&network.directory.path().join("old-branch.state"), 3..4);
     let height = lost_height.max(paid_height.as_u64().unwrap()) + 20;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
+    for index in 1..VALIDATOR_COUNT {
+        restart_with_empty_disk(&mut network, index);
+        network.wait_until_safe_to_stop(index);
+    }
     // One node confirms nothing, which is no reason to withhold a recorded payment.
     network.run_json(&format!(
         "{} --node http://{}",
@@ -429,8 +393,8 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     ));
     for (account, expected) in [
         (&copied, "--skip-pruned"),
-        (&lost, "has replaced blocks"),
-        (&skipping, "has replaced blocks"),
+        (&lost, "--skip-pruned"),
+        (&skipping, "--skip-pruned"),
     ] {
         assert_failure(
             &network.run_client(&account.format_single("r1", 1)),
@@ -441,85 +405,8 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     for account in [&unused, &idle] {
         network.run_json(&account.write_rows(&network, [1, 2]));
     }
-    let output = network.run_client(&(idle.format_single("r3", 3) + " --state old-branch.state"));
-    assert_failure(&output, 1, "cannot confirm");
     network.run_json(&copied.format_command("reconcile", &copied.format_skip_flag(&network)));
     network.run_json(&copied.format_single("r2", 2));
-}
-
-/// Two sets of data directories hold two logs from one genesis, so no block certifies a recovery.
-/// The surviving log is written first, which puts its payment below the cursor of the lost one.
-/// `remove_timestamps` runs once the blocks are pruned.
-fn repeat_payment_after_uncertified_loss(
-    remove_timestamps: impl FnOnce(&mut TestNetwork, &Account),
-) -> std::process::Output {
-    let mut network = TestNetwork::initialize(&SHORT_LIFETIME);
-    network.run_script("for path in validator-*; do cp -a $path/data $path/other; done");
-    let swap_logs = |network: &mut TestNetwork| {
-        for index in 0..VALIDATOR_COUNT {
-            network.stop_validator(index, Signal::TERM);
-        }
-        network.run_script(
-            "for path in validator-*; do (cd $path; mv data old; mv other data; mv old other); done",
-        );
-        network.start_validators(0..VALIDATOR_COUNT);
-    };
-    network.start_validators(0..VALIDATOR_COUNT);
-    let account = Account::generate(&network, "bank");
-    let copy_command =
-        account.format_single("r2", 2) + &account.adopt_state(&network, "copy.state");
-    let paid_height = network.run_json(&copy_command)[0]["height"]
-        .as_u64()
-        .unwrap();
-
-    swap_logs(&mut network);
-    network.read_blocks(0, paid_height + 20);
-    let lost_command = account.format_single("r1", 1);
-    network.run_json(&lost_command);
-    // A client cannot choose the height of its transfer, so `last_transfer_height` is overwritten.
-    set_anchors(&account.state_path, 0..1, paid_height);
-    let heights =
-        (0..VALIDATOR_COUNT).map(|index| network.get_metric(index, "morrow_durable_height"));
-    let pruned_height = heights.fold(0.0, f64::max) as u64 + 20;
-
-    swap_logs(&mut network);
-    network.read_blocks(0, pruned_height);
-    prune_blocks(&mut network, VALIDATOR_COUNT, pruned_height);
-    remove_timestamps(&mut network, &account);
-    network.run_client(&lost_command)
-}
-
-#[test]
-fn uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
-    assert_failure(
-        &repeat_payment_after_uncertified_loss(|_, _| ()),
-        1,
-        "has replaced blocks",
-    );
-}
-
-/// Like a converted file, this one has the timestamp of its cursor, but not that of its last transfer.
-#[test]
-fn uncertified_loss_is_noticed_without_the_timestamp_of_the_last_transfer() {
-    let output = repeat_payment_after_uncertified_loss(|_, account| {
-        reset_anchors(&account.state_path, 1..2);
-    });
-    assert_failure(&output, 1, "cannot confirm");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_uncertified_loss_is_noticed_after_validators_are_wiped() {
-    let output = repeat_payment_after_uncertified_loss(|network, _| {
-        for index in 1..VALIDATOR_COUNT {
-            restart_with_empty_disk(network, index);
-            network.wait_until_safe_to_stop(index);
-        }
-    });
-    assert!(
-        !output.status.success(),
-        "known issue: the transfer of r2 confirms the lost payment r1"
-    );
 }
 
 #[test]
@@ -557,11 +444,6 @@ fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
 
 /// Zeroes the fields at `indexes` of the `Anchors` in the state file at `path`.
 fn reset_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>) {
-    set_anchors(path, indexes, 0);
-}
-
-/// Like [`reset_anchors`], but writes `value` to each field.
-fn set_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>, value: u64) {
     // In a file without attempts, they follow the first network's `unknown_id` at this offset.
     const UNKNOWN_ID_OFFSET: usize = 124;
     let connection = rusqlite::Connection::open(path).unwrap();
@@ -569,7 +451,7 @@ fn set_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>, value: u
     let mut summary: Vec<u8> = connection.query_one(query, (), |row| row.get(0)).unwrap();
     let offset = UNKNOWN_ID_OFFSET + 1 + 16 * usize::from(summary[UNKNOWN_ID_OFFSET]);
     for field in &mut summary[offset..].as_chunks_mut().0[indexes] {
-        assert_ne!(std::mem::replace(field, value.to_le_bytes()), [0; 8]);
+        assert_ne!(std::mem::take(field), [0; 8]);
     }
     let values = (&summary, crc32fast::hash(&summary));
     connection

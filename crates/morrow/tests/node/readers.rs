@@ -1,0 +1,98 @@
+//! What payers, observers, followers and offline verifiers do at a new generation or group key.
+
+use rustix::process::Signal;
+
+use crate::observer::OBSERVER;
+use crate::payments::Account;
+use crate::payments::sources::{restore_backups, start_with_backups};
+use crate::support::*;
+
+const UPDATE: &str = "genesis update --directory . --genesis previous.json";
+
+#[test]
+fn readers_stop_until_the_generation_is_accepted_and_then_list_the_loss() {
+    let mut network = start_with_backups(&[]);
+    let account = Account::generate(&network, "bank");
+    let rows = account.write_rows(&network, 2..=3);
+    network.run_json(&(account.format_single("r1", 1) + " --receipt lost.json"));
+    let lost_height = network.run_json(&rows)[0]["height"].as_u64().unwrap();
+    network.start_observer("--validator 0");
+    network.wait_until_observer_is_whole(lost_height);
+    restore_backups(&mut network);
+
+    let id = network.get_network().generation.to_string();
+    assert_eq!(network.wait_for_exit(OBSERVER).code(), Some(1));
+    assert!(network.read_log(OBSERVER).contains(&id));
+    let reconcile = account.format_command("reconcile", "--genesis previous.json");
+    let commands = [
+        account.format_single("r1", 1),
+        account.format_single("r4", 4),
+        rows.clone(),
+        "follow --directory .".to_owned(),
+    ];
+    let commands = commands.map(|command| command + " --genesis previous.json");
+    for command in commands
+        .iter()
+        .map(String::as_str)
+        .chain([&*reconcile, UPDATE])
+    {
+        assert_failure(
+            &network.run_client(command),
+            1,
+            &format!("started generation {id}"),
+        );
+    }
+    let output = network.run_client(&format!("{UPDATE} --accept-generation {}", "11".repeat(32)));
+    assert_failure(&output, 1, "no node proves generation");
+    network.run_json("verify lost.json --genesis previous.json");
+
+    network.run_json(&format!("{UPDATE} --accept-generation {id}"));
+    assert!(network.read_file("previous.json") == network.read_file("genesis.json"));
+    assert_failure(
+        &network.run_client("verify lost.json --genesis previous.json"),
+        1,
+        "withdrawn",
+    );
+    let list_lost_references = |network: &TestNetwork| {
+        let payments = network.run_json(&reconcile)[0]["lost_payments"].take();
+        Vec::from_iter(
+            payments
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|it| it["reference"].clone()),
+        )
+    };
+    assert_eq!(list_lost_references(&network).len(), 3);
+    network.run_json(&rows);
+    assert_eq!(list_lost_references(&network), ["r1"]);
+    let height = network.run_json(&commands[0])[0]["height"]
+        .as_u64()
+        .unwrap();
+    account.assert_paid(&network, 1..=3);
+
+    network.start_observer("--validator 0");
+    network.wait_until_observer_is_whole(height);
+    assert!(network.read_blocks(OBSERVER, height) == network.read_blocks(0, height));
+    network.run_script("test -s observer/abandoned-*.archive");
+}
+
+#[test]
+fn reader_moves_to_the_later_of_two_restores_of_one_backup() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    for script in [
+        "mkdir backup; cp -a validator-? genesis.json backup",
+        "cp genesis.json previous.json; rm -r validator-?; cp -a backup/* .",
+    ] {
+        (0..VALIDATOR_COUNT).for_each(|index| _ = network.stop_validator(index, Signal::TERM));
+        network.run_script(script);
+        network.start_new_generation();
+        network.run_json(&account.format_single("r1", 1));
+        account.assert_paid(&network, [1]);
+    }
+    let id = network.get_network().generation.to_string();
+    assert_failure(&network.run_client(UPDATE), 1, &id);
+    network.run_json(&format!("{UPDATE} --accept-generation {id}"));
+    assert!(network.read_file("previous.json") == network.read_file("genesis.json"));
+}
