@@ -33,3 +33,5 @@ After a start, a peer's certificate can wait for one more round trip. Certificat
 
 `returning_validator_is_no_witness_before_its_header`, and the expected failure `known_issue_returning_validator_without_abandoned_blocks_is_no_witness`, in `crates/morrow-core/tests/scripted/recovery.rs`.
 Both inject the messages; no run of real processes has shown the bug.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

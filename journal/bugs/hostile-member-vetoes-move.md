@@ -45,3 +45,5 @@ Neither group is a quorum. The procedure's next step, `--discard-above-height` a
 
 `known_issue_moved_validators_resume_beside_a_hostile_member` is expected to fail.
 `flag_resumes_moved_validators_without_a_hostile_member_or_a_loss` and `discard_height_resumes_moved_validators_that_a_hostile_member_has_split` run the remedy.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

@@ -26,3 +26,5 @@ The voters restart without their vote logs and with `--accept-lost-votes`, as [t
 ## Tests
 
 `known_issue_blocks_resume_after_a_finalization_during_a_recovery` is expected to fail. `recovery_that_a_finalization_has_blocked_ends_without_the_vote_logs_of_its_voters` runs the remedy.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

@@ -15,3 +15,5 @@ Undoing the fix would acknowledge abandoned payments after fewer faults, which i
 ## Test
 
 `known_issue_manifest_rebuild_restores_no_abandoned_block_above_the_log` shows the same cause. The second restore has no test of its own.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

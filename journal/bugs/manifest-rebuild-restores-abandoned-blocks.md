@@ -18,3 +18,5 @@ on the simulated disk. Choosing another block as the reference would lower the h
 By reading, the check also misses evicted branches, [unrecorded forks](dropped-block-of-unrecorded-fork-returns.md), and an old manifest from a backup.
 
 **Tests.** The two `read_errors::manifest_rebuild_*`, and `known_issue_manifest_rebuild_restores_no_abandoned_block_above_the_log`, which is expected to fail.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

@@ -1,4 +1,4 @@
-# Unreadable blocks after the last manifest do not return by themselves (open)
+# Unreadable blocks after the last manifest do not return by themselves
 
 A model found it by reading the code, while it fixed [a related bug](read-error-hides-last-copy.md). It was shown only on the simulated disk.
 
@@ -13,3 +13,5 @@ unless that would [restore abandoned blocks](manifest-rebuild-restores-abandoned
 every 10 s, and could overwrite the index entries of a later branch. That was too risky without time for a review.
 
 **Test.** `read_errors::known_issue_unreadable_block_after_the_manifest_returns`, which is expected to fail.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

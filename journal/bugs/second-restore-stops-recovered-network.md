@@ -48,3 +48,5 @@ A guess that such votes also frame their signer was wrong in a scripted run: a r
 ## Test
 
 `second_restore_of_one_backup_survives_a_replay`, `replayed_vote_of_an_earlier_restore_causes_no_state_loss` and `recovered_network_resumes_from_certificates_that_one_validator_holds` in `crates/morrow-core/tests/scripted/recovery.rs`.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

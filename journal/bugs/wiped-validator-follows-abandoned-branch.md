@@ -40,3 +40,5 @@ A starting validator that reaches fewer than quorum - 1 members does not catch u
 
 `isolated_validator_does_not_follow_an_abandoned_branch`, `wiped_validator_does_not_follow_its_first_peer_to_an_abandoned_branch` and `wiped_validator_takes_no_abandoned_handover` in `crates/morrow-core/tests/scripted/recovery.rs`.
 `starting_member_takes_a_handover_only_once_it_reaches_enough_of_its_members` in `departures.rs` beside it.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

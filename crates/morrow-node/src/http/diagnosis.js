@@ -28,6 +28,8 @@ const FOLLOWER_DIAGNOSES = {
     "It counts as a failed member until `morrow reconfigure finish` has written its share of this epoch."],
   "unsupported-protocol": ["bad", "This validator needs an upgrade",
     "It counts as a failed member, until the binary of this epoch's protocol version is installed. `releases` in /status.json names the cause."],
+  "awaiting-generation": ["warning", "This validator is waiting for the new generation",
+    "It votes once a quorum has run `morrow recover install` and has started."],
   "below-min-epoch": ["warning", "This validator is waiting for a later epoch",
     "It votes once a peer has proven the epoch in --min-epoch. If this lasts, check that value and the peers' addresses."],
 };
