@@ -1,17 +1,18 @@
-# A volume without free inodes refuses a start with retention (open)
+# A full volume refused a start, or lost sender index entries
 
-A model that tested the operator's tools found it. Each start fails with "No space left on device", although segments are past the retention period.
-Nothing is lost, and the start works once the operator has freed a few inodes.
+A model that tested the operator's tools found that a start failed without a free inode, although segments were past the retention period.
+Without a free byte, a start deleted unindexed blocks while their index was only in memory, so a crash lost it.
 
-**Cause.** A start deletes before it writes only if the volume shows too few free bytes, or after `EDQUOT`.
+**Cause.** Pruning must first write the index of the pruned blocks, and a full volume has no room for that.
 
 **Failed attempts.**
 
 - Repeating the start after `ENOSPC` broke `what_a_start_restores_after_any_failed_operation_is_durable`, which expects every failed operation to be reported.
-- Deleting first below 16 free inodes passed on the simulated disk.
+- Deleting first below 16 free inodes passed on the simulated disk. A real volume gave the one freed inode to the index, and had none for the manifest.
 
-On a real volume both deleted one segment, gave its inode to the sender index of the deleted blocks, and then could not write the manifest.
-With more pending index files than deleted segments, they would also lose index entries. That is worse than a refusal that changes nothing, so neither was kept.
-A fix must first establish that the deletions free enough inodes.
+**Fix.** A validator with two segments keeps 16 files that hold an eighth of a segment, more than that segment's index. A start on a full volume releases them, indexes what fits, deletes only indexed blocks, and repeats.
+Creating the reserve at every start would write 5 GB for a development network of 150 validators.
 
-**Test.** `retention::known_issue_start_with_a_retention_period_frees_a_volume_without_a_free_inode`, which is expected to fail.
+A directory without a reserve, without an index of its oldest blocks and without a free byte is now refused, and keeps every block. It needs a few megabytes from the operator.
+
+**Tests.** `unindexed_directory_without_a_free_inode_is_pruned` and `crash_while_a_volume_without_a_free_byte_is_pruned_loses_no_index_entry`.

@@ -22,4 +22,7 @@ Once too many disks are that full for a batch to become available, blocks are em
 It still stores what the others order without it, so the smallest disks can reach the stop. Empty blocks also use up the reserve in the end. The cost is that a validator leaves service up to 1 GiB earlier.
 
 **Tests.** `full_disks_store_no_new_transfer_and_resume_with_more_space` and `validator_with_the_only_full_disk_follows_the_log` in `morrow-core`.
-`retention::known_issue_flood_of_one_lane_fills_the_disk_without_retention` is expected to fail.
+No protocol keeps every valid transfer on a finite disk, and a default period would delete history unasked. So a new installation must now choose `retention_hours`, where `inf` keeps all.
+The ceremony writes `require_retention`, so an earlier configuration only warns, and an upgrade starts unattended. The first attempt took a never used data directory for a new installation.
+`dkg rehearse` then had to write `retention_hours`, which broke every script that adds that key.
+The tests are `new_installation_must_choose_a_retention_and_an_existing_one_still_starts` and `retention::flood_of_one_lane_fills_no_disk_with_a_retention_period`.

@@ -6,7 +6,7 @@ A model suspected it from the code, and another proved it with a storage test. O
 
 **Fix.** Such a file is reported once, and treated like a damaged one. A start on a full volume indexes the oldest blocks and prunes them, and the indexer goes on upward while space is low. Pruning without an index would have refused new keys for good.
 
-**Cost.** Without a free byte, that start holds up to about 130 MB of entries in memory until it has deleted their blocks. After a crash in between, peers must supply them. No other order fits on such a volume, and `known_issue_crash_while_a_volume_without_a_free_byte_is_pruned_loses_index_entries` is expected to fail.
+**Cost.** Without a free byte, that start holds up to about 130 MB of entries in memory until it has deleted their blocks. After a crash in between, peers must supply them.
 
 We considered these ways to close that window, and built none:
 
@@ -17,3 +17,5 @@ We considered these ways to close that window, and built none:
 | Refuse to start | It trades entries that peers can supply, after a rare crash, for a certain outage. |
 
 **Test.** `senders::run_that_can_never_be_read_does_not_stop_retention` and `unindexed_directory_on_a_full_volume_is_pruned`.
+
+A [reserve](full-inode-table-refuses-retention.md) has since closed the loss in a crash.

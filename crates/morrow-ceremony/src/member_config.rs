@@ -25,5 +25,6 @@ pub fn create_member_config(address: &str) -> Result<Config> {
     config.genesis = GENESIS_FILE_NAME.into();
     config.peer = (NetworkLayout::new(1, port, Some(vec![host]))?.create_config(0)).peer;
     config.peer.addresses.clear();
+    config.require_retention = true;
     Ok(config)
 }

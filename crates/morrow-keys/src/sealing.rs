@@ -11,7 +11,8 @@ use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use morrow_service::dependencies::Unavailable;
 use morrow_service::read_secret_file;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -23,6 +24,8 @@ const LABEL_VARIABLE: &str = "MORROW_KEY_LABEL";
 /// Below the capacity of a pipe, so that the input can be written before the command starts.
 const MAX_SEALED_BYTES: usize = 4000;
 const DEFAULT_TIMEOUT_SECONDS: u32 = 20;
+/// `EX_NOPERM`, for a wrong PIN that must not be tried again, and a shell's codes for a bad program.
+const PERMANENT_EXIT_CODES: [i32; 3] = [77, 126, 127];
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A process that the command has started may keep its standard error open.
 const DIAGNOSTICS_TIMEOUT: Duration = Duration::from_millis(250);
@@ -180,16 +183,23 @@ fn run_filter(
     }
     // A failure can end this process, so the lines that explain it are logged first.
     let _ = end_receiver.recv_timeout(DIAGNOSTICS_TIMEOUT);
-    let error = match result {
+    let code = result.as_ref().ok().and_then(ExitStatus::code);
+    let is_permanent = code.is_some_and(|code| PERMANENT_EXIT_CODES.contains(&code))
+        || output.len() > MAX_SEALED_BYTES;
+    let mut error = match result {
         Ok(status) if status.success() => return Ok(output),
         Ok(status) => anyhow!("{program} ended with {status}"),
         Err(error) => error,
     };
     // The log level can exclude the warnings.
     if let Some(line) = last_line.lock().expect("no holder panics").take() {
-        bail!("{error:#}; its last line on standard error was {line:?}");
+        error = anyhow!("{error:#}; its last line on standard error was {line:?}");
     }
-    Err(error)
+    Err(if is_permanent {
+        error
+    } else {
+        Unavailable::wrap_error(error)
+    })
 }
 
 /// Logs each line of `pipe` until its end, without the digits that could be a key.

@@ -1,6 +1,7 @@
 //! Checks a configuration without starting a validator.
 
 use anyhow::{Context, Result, ensure};
+use morrow_types::KeyOrigin;
 
 use crate::api::Authenticator;
 use crate::descriptors::{check_client_count, reserve_descriptors};
@@ -15,6 +16,7 @@ pub fn check_setup(setup: &Setup) -> Result<()> {
     check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
     setup.keyring.check_files()?;
     check_listeners(&setup.config)?;
+    check_retention_choice(setup)?;
     if let Some(path) = &setup.config.timeline_file {
         check_timeline_file(path, &setup.config.data_directory)
             .with_context(|| format!("cannot create timeline_file {}", path.display()))?;
@@ -33,6 +35,17 @@ pub fn check_setup(setup: &Setup) -> Result<()> {
         !report.is_server_authority,
         "api.tls.certificate has CA:TRUE, so no morrow command can connect"
     );
+    Ok(())
+}
+
+/// Fails if a new installation has no retention period, because neither default is safe: one fills
+/// the disk, and the other deletes history. A configuration of an earlier release only warns.
+pub(crate) fn check_retention_choice(setup: &Setup) -> Result<()> {
+    const PROBLEM: &str = "retention_hours is not set; set it at the top of config.toml to the hours for which blocks are kept, or to inf to keep all, at up to 385 GB a day for 20,000 transfers a second";
+    if setup.config.retention_hours.is_none() && setup.genesis.key_origin != KeyOrigin::Dealer {
+        ensure!(!setup.config.require_retention, PROBLEM);
+        tracing::warn!("{PROBLEM}");
+    }
     Ok(())
 }
 

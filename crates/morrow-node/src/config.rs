@@ -27,9 +27,12 @@ pub struct Config {
     /// Holds `protocol-N/morrow` for each later protocol. The default is `/usr/local/lib/morrow`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub releases_directory: Option<PathBuf>,
-    /// Blocks older than this are deleted. Without it, nothing is deleted.
+    /// Blocks older than this are deleted. With `inf` or without it, nothing is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention_hours: Option<f64>,
+    /// Whether a start needs `retention_hours`. The ceremony sets it for each new installation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub require_retention: bool,
     /// The threads that verify transfers. The default is one per core, up to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
@@ -199,7 +202,7 @@ impl Config {
 
     /// Returns the retention period in milliseconds.
     pub fn get_retention_ms(&self) -> Option<u64> {
-        let hours = self.retention_hours?;
+        let hours = self.retention_hours.filter(|hours| hours.is_finite())?;
         Some((hours * MILLISECONDS_PER_HOUR) as u64)
     }
 

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use morrow_core::{DiskGate, EpochManager, Machine, ManagerSetup, PeerTable};
+use morrow_service::dependencies::retry_while_unavailable;
 use morrow_service::signals::ReloadSignal;
 use morrow_service::sockets::bind_listener;
-use morrow_storage::Opened;
+use morrow_storage::{FileDisk, Opened};
 use morrow_types::{Channel, KeyOrigin, MAX_MEMBER_IDS};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -21,6 +22,7 @@ use tokio::task::spawn_blocking;
 
 use crate::activity::ActivityMonitor;
 use crate::api::{ApiParts, Authenticator, spawn_api};
+use crate::check::check_retention_choice;
 use crate::clock::Clock;
 use crate::descriptors::{check_client_count, reserve_descriptors};
 use crate::driver::{Driver, InputSender};
@@ -34,8 +36,8 @@ use crate::peer::{
 use crate::reload::Reloader;
 use crate::snapshot::SnapshotCell;
 use crate::storage::{
-    self, BlockServer, Reader, SenderSummaryFetcher, SenderSummaryServer, spawn_data_log,
-    spawn_evidence_replicator, spawn_vote_log,
+    self, BlockServer, DirectoryGuard, Reader, SenderSummaryFetcher, SenderSummaryServer,
+    spawn_data_log, spawn_evidence_replicator, spawn_vote_log,
 };
 use crate::threads::{Supervisor, ThreadClass};
 use crate::time_confirmation::poll_confirmations;
@@ -65,10 +67,9 @@ pub async fn run_node(
     reserve_descriptors(setup.keyring.roster.count_validators())?;
     check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
     let authenticator = Authenticator::new(setup)?;
-    let opening_setup = setup.clone();
-    let opening = spawn_blocking(move || open_resources(&opening_setup));
-    let (listeners, opened) = tokio::select! {
-        result = opening => result??,
+    check_retention_choice(setup)?;
+    let (listeners, guard, opened) = tokio::select! {
+        result = open_resources(setup.clone()) => result?,
         () = &mut stop_signal => {
             tracing::warn!("validator stopped before the data directory was open");
             return Ok(None);
@@ -81,6 +82,7 @@ pub async fn run_node(
     let starter = Starter {
         setup,
         supervisor,
+        guard,
         metrics: Arc::new(Metrics::new()?),
     };
     let node = starter.start(api_runtime, listeners, authenticator, opened, manager_setup)?;
@@ -104,12 +106,22 @@ pub async fn run_node(
     Ok(next_release)
 }
 
-fn open_resources(setup: &Setup) -> Result<(Listeners, Opened)> {
+async fn open_resources(setup: Arc<Setup>) -> Result<(Listeners, DirectoryGuard, Opened)> {
     // The lock is taken first, so that a second start of one validator names the directory.
-    let disk = morrow_storage::FileDisk::open(&setup.config.data_directory)?;
-    let listeners = Listeners::bind(&setup.config)?;
-    record_protocol_version(&setup.config, get_protocol_version());
-    Ok((listeners, storage::open(disk, setup)?))
+    let directory = setup.config.data_directory.clone();
+    let disk = Arc::new(spawn_blocking(|| FileDisk::open(directory)).await??);
+    let listeners = retry_while_unavailable(async || Listeners::bind(&setup.config)).await?;
+    let open_storage = move || {
+        record_protocol_version(&setup.config, get_protocol_version());
+        let guard = DirectoryGuard::check_directory(
+            &setup.config,
+            disk.clone(),
+            &setup.network,
+            setup.index,
+        )?;
+        Ok((listeners, guard, storage::open(disk, &setup)?))
+    };
+    spawn_blocking(open_storage).await?
 }
 
 struct Listeners {
@@ -156,6 +168,7 @@ impl RunningNode {
 struct Starter<'a> {
     setup: &'a Arc<Setup>,
     supervisor: Supervisor,
+    guard: DirectoryGuard,
     metrics: Arc<Metrics>,
 }
 
@@ -216,7 +229,12 @@ impl Starter<'_> {
         let set_stalled = move |is_stalled| cell.set_read_stalled(is_stalled);
         tokio::spawn(reader.monitor.clone().report_stalls(set_stalled));
         let (height_sender, stored_height) = watch::channel(reader.blocks.get_height());
-        let (vote_log, vote_thread) = spawn_vote_log(supervisor, opened.vote_log, reader.clone())?;
+        let (vote_log, vote_thread) = spawn_vote_log(
+            supervisor,
+            opened.vote_log,
+            self.guard.clone(),
+            reader.clone(),
+        )?;
         let (data_log, data_thread) =
             spawn_data_log(supervisor, opened.data_log, reader.clone(), height_sender)?;
         let (fetcher, sender_summary_inbox) = SenderSummaryFetcher::spawn(
@@ -340,6 +358,10 @@ impl Starter<'_> {
         );
         (self.supervisor).spawn("confirmed-time", ThreadClass::Data, move || {
             poll_confirmations(&directory, &inputs)
+        })?;
+        let guard = self.guard.clone();
+        (self.supervisor).spawn("directory-id", ThreadClass::Data, move || {
+            guard.renew_periodically()
         })?;
         let indexer = reader.clone();
         (self.supervisor).spawn("sender-index", ThreadClass::Background, move || {

@@ -9,6 +9,8 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::dependencies::Unavailable;
+
 /// The number of open files that counts as no limit.
 pub const MAX_DESCRIPTORS: u64 = 1 << 20;
 /// For peers that all reconnect together, or a client that opens its whole pool at once.
@@ -31,7 +33,18 @@ pub fn bind_listener(setting: &str, address: SocketAddr) -> Result<TcpListener> 
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
-    listen().with_context(|| format!("cannot listen on {address} ({setting})"))
+    listen().map_err(|cause| {
+        let kind = cause.kind();
+        let error =
+            anyhow::Error::new(cause).context(format!("cannot listen on {address} ({setting})"));
+        match kind {
+            // The previous process may still be stopping, or the interface may not be up yet.
+            io::ErrorKind::AddrInUse | io::ErrorKind::AddrNotAvailable => {
+                Unavailable::wrap_error(error)
+            }
+            _ => error,
+        }
+    })
 }
 
 /// Selects BBR on Linux, also for the connections that `socket` accepts.

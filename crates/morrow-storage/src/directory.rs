@@ -99,6 +99,10 @@ impl Directory {
         add_context(self.disk.get_space(), "measure", DIRECTORY_NAME)
     }
 
+    pub fn count_free_inodes(&self) -> Result<u64> {
+        add_context(self.disk.count_free_inodes(), "measure", DIRECTORY_NAME)
+    }
+
     pub fn encode_header(&self) -> Vec<u8> {
         let header = FileHeader {
             magic: MAGIC,

@@ -28,6 +28,10 @@ pub trait Disk: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the size of the volume.
     fn get_space(&self) -> io::Result<DiskSpace>;
+    /// Returns how many more files the volume can hold.
+    fn count_free_inodes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
 }
 
 /// An open file. A change is durable only after [`DiskFile::sync`].
@@ -77,5 +81,9 @@ impl<T: Disk + ?Sized> Disk for Arc<T> {
 
     fn get_space(&self) -> io::Result<DiskSpace> {
         T::get_space(self)
+    }
+
+    fn count_free_inodes(&self) -> io::Result<u64> {
+        T::count_free_inodes(self)
     }
 }

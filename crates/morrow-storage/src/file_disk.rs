@@ -55,6 +55,14 @@ impl FileDisk {
         })
     }
 
+    /// Opens an existing directory for writing, and neither locks it nor changes its mode.
+    pub fn open_shared(path: impl AsRef<Path>) -> Result<Self> {
+        Ok(Self {
+            is_writable: true,
+            ..Self::open_read_only(path)?
+        })
+    }
+
     fn get_writable_directory(&self) -> io::Result<&File> {
         if self.is_writable {
             return Ok(&self.directory);
@@ -128,6 +136,16 @@ impl Disk for FileDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn count_free_inodes(&self) -> io::Result<u64> {
+        let volume = rustix::fs::fstatvfs(&self.directory)?;
+        // A file system that allocates inodes on demand reports a total of 0.
+        Ok(if volume.f_files == 0 {
+            u64::MAX
+        } else {
+            volume.f_favail
+        })
     }
 
     fn get_space(&self) -> io::Result<DiskSpace> {

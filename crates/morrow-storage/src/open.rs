@@ -17,8 +17,9 @@ use crate::permanent_log::{Contents, read_records};
 use crate::recovery::{
     ReplayReport, replay_segments, restore_batches, restore_checkpoint, restore_window,
 };
+use crate::reserve::{RESERVED_INODE_COUNT, release_reserve};
 use crate::retention::{Pruner, find_first_retained};
-use crate::sender_index::{PendingRuns, truncate_runs};
+use crate::sender_index::{index_lowest_blocks, truncate_runs};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
 use crate::{BlockReader, DataLog, Disk, Options, SpaceLevel, StorageError, VoteLog};
@@ -92,8 +93,12 @@ fn open_directory(
     directory.sync()?;
     let space = directory.get_space()?;
     let is_exhausted = |options: Options| options.get_space_level(space) == SpaceLevel::Exhausted;
-    if is_quota_full || is_exhausted(options) || is_exhausted(Options::default()) {
-        free_space(&directory, network, options, &epochs.records)?;
+    if is_quota_full
+        || is_exhausted(options)
+        || is_exhausted(Options::default())
+        || directory.count_free_inodes()? < RESERVED_INODE_COUNT
+    {
+        while free_space(&directory, network, options, &epochs.records)? {}
     }
     let store = Arc::new(Store::new(directory.clone(), *network, options));
     let mut replay = replay_segments(&store)?;
@@ -157,13 +162,14 @@ fn open_directory(
     })
 }
 
-/// Applies retention before the first write, and deletes temporary files.
+/// Applies retention before the first write, and deletes temporary files and the reserve. Returns
+/// whether it has made room to index further blocks that it could not prune.
 fn free_space(
     directory: &Directory,
     network: &Network,
     options: Options,
     epochs: &[EpochRecord],
-) -> Result<()> {
+) -> Result<bool> {
     let store = Store::new(directory.to_read_only(), *network, options);
     let replay = replay_segments(&store)?;
     for name in directory.list_files()? {
@@ -171,19 +177,20 @@ fn free_space(
             directory.remove_file(&name)?;
         }
     }
+    release_reserve(directory)?;
     directory.sync()?;
     let Some(Checkpoint { lane_indexes, .. }) = restore_checkpoint(&store)? else {
-        return Ok(());
+        return Ok(false);
     };
     epochs
         .iter()
         .for_each(|record| follow_epoch(&store, record));
     let Some(mut first_height) = find_first_retained(&store, &lane_indexes)? else {
-        return Ok(());
+        return Ok(false);
     };
-    let mut pending_runs = PendingRuns::default();
+    let (previous_height, retained_height) = (store.get_catalog().first_height, first_height);
     if options.has_sender_indexer {
-        first_height = pending_runs.index_blocks(&store, directory, first_height)?;
+        first_height = index_lowest_blocks(&store, directory, first_height)?;
     }
     store.get_catalog_mut().pin_blocks(network, &lane_indexes);
     store.get_catalog_mut().prune_blocks(first_height);
@@ -192,14 +199,16 @@ fn free_space(
     let replay_segment = manifest.as_ref().map_or(last_segment, |it| it.segment);
     let mut pruner = Pruner::new(replay.first_files, replay.history.highest_heights);
     pruner.delete_files(&store, replay_segment)?;
-    pending_runs.write_runs(directory)?;
-    manifest.map_or(Ok(()), |manifest| {
-        Manifest {
-            first_height,
-            ..manifest
-        }
-        .write(directory)
-    })
+    let Some(manifest) = manifest else {
+        return Ok(false);
+    };
+    Manifest {
+        first_height,
+        ..manifest
+    }
+    .write(directory)?;
+    let is_exhausted = options.get_space_level(directory.get_space()?) == SpaceLevel::Exhausted;
+    Ok(is_exhausted && previous_height < first_height && first_height < retained_height)
 }
 
 /// Returns how many segments a start would read in full because the manifest is missing or damaged.

@@ -72,8 +72,7 @@ impl BlockReader {
 
     /// Returns the volume's size and how it compares with the thresholds.
     pub fn check_space(&self) -> Result<(SpaceLevel, DiskSpace)> {
-        let space = self.store.directory.get_space()?;
-        Ok((self.store.options.get_space_level(space), space))
+        self.store.check_space()
     }
 
     /// Returns the free space below which the volume of `space` is [`SpaceLevel::Exhausted`].

@@ -43,7 +43,10 @@ pub struct VoteLog(Poisonable<Writer>);
 impl VoteLog {
     /// Durably records that the log on `disk` may lack votes. It reads no file and needs no key.
     pub fn mark_lost(disk: impl Disk + 'static) -> Result<()> {
-        let directory = Directory::new(disk, Digest::ZERO, None);
+        Self::write_lost_marker(&Directory::new(disk, Digest::ZERO, None))
+    }
+
+    pub(crate) fn write_lost_marker(directory: &Directory) -> Result<()> {
         if directory.open_file(LOST_MARKER_NAME)?.is_none() {
             directory.create_file(LOST_MARKER_NAME)?.sync()?;
         }

@@ -1,7 +1,8 @@
 //! The `morrow` command line.
 //!
 //! Standard output holds results, and only JSON with `--json`. Logs and progress go to standard
-//! error. Exit codes: 0 success, 1 the work or a check failed, 2 bad usage.
+//! error. Exit codes: 0 success, 1 the work or a check failed, 2 bad usage, 75 a
+//! service could not start because a dependency stayed unavailable.
 
 mod allocator;
 mod client;

@@ -5,7 +5,11 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use morrow_service::dependencies::RetriesExhausted;
 use morrow_service::logging::{escape_controls, is_json_format, write_json_error};
+
+/// `EX_TEMPFAIL`. A supervisor restarts a service that exits with it.
+const TEMPORARY_FAILURE_CODE: u8 = 75;
 
 static WAS_OUTPUT_CLOSED: AtomicBool = AtomicBool::new(false);
 
@@ -80,6 +84,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     }
     if error.is::<crate::upgrade::SwitchError>() {
         return ExitCode::from(crate::upgrade::SwitchError::EXIT_CODE);
+    }
+    if error.is::<RetriesExhausted>() {
+        return ExitCode::from(TEMPORARY_FAILURE_CODE);
     }
     let is_usage_error = error.is::<UsageError>() || error.is::<morrow_ceremony::InvalidArgument>();
     ExitCode::from(if is_usage_error { 2 } else { 1 })

@@ -28,6 +28,9 @@ impl RecoveringMember {
         let id = (store.keys.get_member())
             .with_context(|| format!("{} names no key file", config_path.display()))?;
         let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);
+        let network = store.genesis.to_network();
+        morrow_node::DirectoryGuard::check_directory(&store.config, disk.clone(), &network, id)?
+            .renew_id();
         Ok(Self { store, id, disk })
     }
 

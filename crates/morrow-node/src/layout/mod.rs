@@ -111,6 +111,7 @@ impl NetworkLayout {
             releases_directory: None,
             data_directory: "data".into(),
             retention_hours: None,
+            require_retention: false,
             worker_threads: None,
             timeline_file: None,
             api: ApiConfig {

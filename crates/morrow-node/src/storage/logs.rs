@@ -3,6 +3,7 @@
 //! The queues have no limit of their own. The driver stops taking input while their oldest record
 //! is overdue, which bounds them by the traffic of that time.
 
+use std::sync::Once;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -13,7 +14,7 @@ use morrow_types::{DataRecord, Height, LogRecord};
 use prometheus::Histogram;
 use tokio::sync::watch;
 
-use super::Reader;
+use super::{DirectoryGuard, Reader};
 use crate::threads::{Supervisor, ThreadClass};
 
 /// The thread ends once the writer is dropped and every flushed record is synced.
@@ -47,6 +48,7 @@ impl<Record> LogWriter<Record> {
 pub fn spawn_vote_log(
     supervisor: &Supervisor,
     mut log: VoteLog,
+    guard: DirectoryGuard,
     Reader {
         inputs, metrics, ..
     }: Reader,
@@ -54,7 +56,11 @@ pub fn spawn_vote_log(
     let (writer, records) = LogWriter::new();
     let sync_seconds = metrics.sync_seconds.with_label_values(&["vote"]);
     let thread = supervisor.spawn("vote-log", ThreadClass::Consensus, move || {
+        let first_vote = Once::new();
         let commit = |log: &mut VoteLog, group: &[LogRecord]| {
+            if group.iter().any(|it| matches!(it, LogRecord::Vote(_))) {
+                first_vote.call_once(|| guard.renew_id());
+            }
             group.iter().try_for_each(|record| log.append(record))?;
             log.sync()
         };
@@ -63,7 +69,9 @@ pub fn spawn_vote_log(
             log.compact()
         };
         commit_groups(&mut log, &records, &sync_seconds, commit, report)
-            .context("cannot write the vote log")
+            .context("cannot write the vote log")?;
+        guard.repeat_renewal();
+        Ok(())
     })?;
     Ok((writer, thread))
 }

@@ -161,6 +161,7 @@ impl Reader {
             .damaged_reads
             .inc_by(self.blocks.was_damaged_at_start().into());
         let (mut warned_at, mut is_full) = (None::<Instant>, false);
+        let mut is_reserve_settled = false;
         loop {
             self.monitor
                 .track_read(|| check_directory(data_directory))?;
@@ -177,7 +178,10 @@ impl Reader {
                 SpaceLevel::Sufficient => {}
                 SpaceLevel::Low => {
                     if warned_at.is_none_or(|time| time.elapsed() >= SPACE_WARNING_INTERVAL) {
-                        tracing::warn!(free_mib, "the data directory's disk is filling up");
+                        tracing::warn!(
+                            free_mib,
+                            "the data directory's disk is filling up, in bytes or inodes"
+                        );
                         warned_at = Some(Instant::now());
                     }
                 }
@@ -185,6 +189,11 @@ impl Reader {
                     "the data directory's disk has {free_mib} MiB free, below \
                      limits.disk_stop_mib; add space or set retention_hours, then restart"
                 ),
+            }
+            if !is_reserve_settled {
+                let result = self.blocks.create_reserve();
+                let log_error = |error: &_| tracing::warn!(%error, "cannot reserve disk space");
+                is_reserve_settled = result.inspect_err(log_error).unwrap_or(true);
             }
             let was_full = is_full;
             is_full = space.free_bytes < stop_bytes + MAX_RESERVE_BYTES.min(space.total_bytes / 50);
@@ -200,14 +209,15 @@ impl Reader {
     }
 }
 
-/// Writes to open files succeed even after the files are deleted, but are lost at the exit.
+/// Writes to open files succeed even after the files are deleted or renamed, but no start finds them.
 fn check_directory(data_directory: &Path) -> Result<()> {
-    let path = data_directory.join("manifest");
-    let describe_failure = || {
-        format!(
-            "{} was deleted or became inaccessible while the validator ran",
-            path.display()
-        )
-    };
-    path.metadata().map(drop).with_context(describe_failure)
+    for path in ["manifest", "votes.log"].map(|name| data_directory.join(name)) {
+        path.metadata().with_context(|| {
+            format!(
+                "{} was deleted or became inaccessible while the validator ran",
+                path.display()
+            )
+        })?;
+    }
+    Ok(())
 }

@@ -6,10 +6,11 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// The names of the files that storage writes, without their numbers.
-const STORAGE_NAMES: [&str; 16] = [
+const STORAGE_NAMES: &[&str] = &[
     "abandoned---.archive",
     "batch-loss",
     "data-.log",
+    "directory-id",
     "epochs.log",
     "epochs.log.damaged-",
     "evidence-copies.log",
@@ -19,6 +20,7 @@ const STORAGE_NAMES: [&str; 16] = [
     "index-.bin",
     "manifest",
     "protocol-version",
+    "reserve-",
     "senders--.bin",
     "senders--.bin.unconfirmed",
     "timestamps.bin",

@@ -162,6 +162,12 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn count_free_inodes(&self) -> io::Result<u64> {
+        let state = self.lock();
+        let limit = state.inode_limit.unwrap_or(usize::MAX);
+        Ok(limit.saturating_sub(state.volume.names.len()) as u64)
+    }
+
     fn get_space(&self) -> io::Result<DiskSpace> {
         let state = self.lock();
         let total_bytes = state.capacity_bytes.unwrap_or(u64::MAX);

@@ -199,8 +199,7 @@ impl SenderIndexer {
             return Ok(());
         };
         let is_space_low = store.options.retention_ms.is_some()
-            && store.options.get_space_level(store.directory.get_space()?)
-                != SpaceLevel::Sufficient;
+            && store.check_space()?.0 != SpaceLevel::Sufficient;
         let run = match is_space_low {
             true => read_run_entries(&store, lowest.clone())?,
             false => read_run_entries(&store, highest.clone().rev())?,

@@ -1,9 +1,10 @@
 //! What a start does to the sender index before any block is stored.
 
-use std::ops::RangeInclusive;
+use std::io::ErrorKind;
 
 use super::entry::{Entry, read_run_entries};
 use super::run::Run;
+use crate::StorageError;
 use crate::directory::Directory;
 use crate::error::{Result, ignore_damage};
 use crate::store::Store;
@@ -43,44 +44,34 @@ pub(crate) fn truncate_runs(store: &Store) -> Result<()> {
     Ok(())
 }
 
-/// The runs for which a full volume has no space until their blocks are deleted.
-#[derive(Default)]
-pub(crate) struct PendingRuns(Vec<(RangeInclusive<u64>, Vec<Entry>)>);
-
-impl PendingRuns {
-    /// Indexes the lowest blocks below `end_height`, and returns the height below which all are indexed.
-    /// `store` may be read-only, and `directory` is its writable directory.
-    pub fn index_blocks(
-        &mut self,
-        store: &Store,
-        directory: &Directory,
-        end_height: u64,
-    ) -> Result<u64> {
-        let mut run_count = 0;
-        loop {
-            let mut unindexed = store.list_unindexed()?;
-            self.0
-                .iter()
-                .for_each(|(heights, _)| unindexed.remove(heights.clone()));
-            unindexed.remove(end_height..=u64::MAX);
-            let Some(heights) = unindexed.first().filter(|_| run_count < MAX_START_RUNS) else {
-                return Ok(unindexed
-                    .first()
-                    .map_or(end_height, |heights| *heights.start()));
-            };
-            if let Some((heights, entries)) =
-                ignore_damage(read_run_entries(store, heights.clone()))?.flatten()
-                && Run::create(directory, heights.clone(), entries.iter().copied().map(Ok)).is_err()
+/// Indexes the lowest blocks below `end_height` as far as the volume has room, and returns the height
+/// below which the index is durable. `store` may be read-only, and `directory` is its writable directory.
+pub(crate) fn index_lowest_blocks(
+    store: &Store,
+    directory: &Directory,
+    end_height: u64,
+) -> Result<u64> {
+    let find_unindexed = || -> Result<_> {
+        let mut unindexed = store.list_unindexed()?;
+        unindexed.remove(end_height..=u64::MAX);
+        Ok(unindexed.first().cloned())
+    };
+    for _ in 0..MAX_START_RUNS {
+        let Some(heights) = find_unindexed()? else {
+            break;
+        };
+        let Some((heights, entries)) = ignore_damage(read_run_entries(store, heights))?.flatten()
+        else {
+            break;
+        };
+        match Run::create(directory, heights, entries.into_iter().map(Ok)) {
+            Err(StorageError::Io { cause, .. })
+                if [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&cause.kind()) =>
             {
-                self.0.push((heights, entries));
+                break;
             }
-            run_count += 1;
-        }
+            result => result?,
+        };
     }
-
-    pub fn write_runs(self, directory: &Directory) -> Result<()> {
-        (self.0.into_iter()).try_for_each(|(heights, entries)| {
-            Run::create(directory, heights, entries.into_iter().map(Ok)).map(drop)
-        })
-    }
+    Ok(find_unindexed()?.map_or(end_height, |heights| *heights.start()))
 }

@@ -5,6 +5,7 @@ mod archive;
 mod blocks;
 mod chain;
 mod damage;
+mod directory_id;
 mod files;
 mod fixtures;
 mod lookups;

@@ -359,13 +359,13 @@ fn start_with_a_retention_period_frees_a_full_quota() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_start_with_a_retention_period_frees_a_volume_without_a_free_inode() {
+fn start_with_a_retention_period_frees_a_volume_without_a_free_inode() {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, create_small_options()).unwrap();
     write_records(&mut opened, &chain.add_blocks(42, 10, 10_000));
     disk.set_inode_limit(disk.list_files().unwrap().len());
-    assert!(open_disk(&disk, create_options(0)).is_ok(), "known issue");
+    let opened = open_disk(&disk, create_options(0)).unwrap();
+    assert_eq!(opened.reader.get_first_height(), Height(36));
 }
 
 fn check_start_without_space(limit_space: fn(&morrow_storage::MemoryDisk)) {
@@ -527,19 +527,14 @@ fn export_names_retention_if_that_deletes_its_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_flood_of_one_lane_fills_the_disk_without_retention() {
+fn flood_of_one_lane_fills_no_disk_with_a_retention_period() {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     disk.set_capacity(Some(8 << 20));
-    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    let mut opened = open_disk(&disk, create_options(100_000)).unwrap();
     for _ in 0..400 {
         let batch = chain.add_batch(3, 10, morrow_types::MAX_MEMO_BYTES);
         write_records(&mut opened, &[batch, chain.add_block(1_000)]);
         let level = opened.reader.check_space().unwrap().0;
-        assert_ne!(
-            level,
-            SpaceLevel::Exhausted,
-            "known issue: one lane stops the validator"
-        );
+        assert_ne!(level, SpaceLevel::Exhausted,);
     }
 }

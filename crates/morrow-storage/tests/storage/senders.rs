@@ -513,26 +513,43 @@ fn start_does_not_prune_the_blocks_of_a_truncated_run() {
     }
 }
 
-fn write_unindexed_history(used_percent: u64) -> (MemoryDisk, Chain) {
+fn write_unindexed_history(used_percent: u64, has_reserve: bool) -> (MemoryDisk, Chain) {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, create_options(None)).unwrap();
     (0..400).for_each(|_| write_records(&mut opened, &add_block(&mut chain, &[BUSY])));
+    assert!(!has_reserve || opened.reader.create_reserve().unwrap());
     disk.set_capacity(Some(disk.get_used_bytes() * 100 / used_percent));
     (disk, chain)
 }
 
 #[test]
 fn unindexed_directory_on_a_full_volume_is_pruned() {
-    for (disk, mut chain) in [99, 100].map(write_unindexed_history) {
+    for (used_percent, has_reserve) in [(99, false), (100, true)] {
+        let (disk, mut chain) = write_unindexed_history(used_percent, has_reserve);
         check_pruning(&disk, &mut chain);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_crash_while_a_volume_without_a_free_byte_is_pruned_loses_index_entries() {
+fn unindexed_directory_without_a_free_inode_is_pruned() {
+    let (disk, mut chain) = write_unindexed_history(50, true);
+    disk.set_inode_limit(disk.list_files().unwrap().len());
+    check_pruning(&disk, &mut chain);
+}
+
+#[test]
+fn start_without_a_free_byte_or_a_reserve_deletes_no_unindexed_block() {
+    let disk = write_unindexed_history(100, false).0;
+    assert!(open_disk(&disk, create_validator_options()).is_err());
+    disk.set_capacity(None);
+    let reader = open_disk(&disk, create_options(None)).unwrap().reader;
+    assert!(reader.get_first_height() == Height(1) && reader.get_missing().is_empty());
+}
+
+#[test]
+fn crash_while_a_volume_without_a_free_byte_is_pruned_loses_no_index_entry() {
     let is_index_complete = |skipped_count| {
-        let disk = write_unindexed_history(100).0;
+        let disk = write_unindexed_history(100, true).0;
         disk.fail_operation(skipped_count, morrow_storage::DiskFault::PowerCut);
         open_disk(&disk, create_validator_options()).err()?;
         disk.lose_power(skipped_count);
@@ -542,8 +559,8 @@ fn known_issue_crash_while_a_volume_without_a_free_byte_is_pruned_loses_index_en
         indexer.update_index().unwrap();
         Some(indexer.list_gaps().is_empty())
     };
-    let mut results = (0..).step_by(20).map_while(is_index_complete);
-    assert!(results.all(|is_complete| is_complete), "known issue");
+    let mut results = (0..).step_by(5).map_while(is_index_complete);
+    assert!(results.all(|is_complete| is_complete));
 }
 
 #[test]

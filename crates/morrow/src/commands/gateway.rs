@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_gateway::{Credentials, Limits, Server, Settings, Token, load_tls_server};
 use morrow_payments::{Payer, PayerConfig, StoredReceipts};
+use morrow_service::dependencies::{Unavailable, retry_while_unavailable};
 use morrow_service::logging::{run_with_log_queue, schedule_exit};
 use morrow_service::read_secret_file;
 use morrow_service::signals::{ReloadSignal, run_interruptible_start};
@@ -78,7 +79,11 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let load_files = async {
         let credentials = arguments.load_credentials()?;
         let key = arguments.account.read_key()?;
-        let client = arguments.connect_client().await?;
+        let connect = async || match arguments.connect_client().await {
+            Err(error) if error.is::<NoNodeAnswers>() => Err(Unavailable::wrap_error(error)),
+            result => result,
+        };
+        let client = retry_while_unavailable(connect).await?;
         let state_file = arguments
             .account
             .open_state_file(&key, &arguments.connection)
@@ -88,7 +93,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             .await?;
         Ok((credentials, client, state_file))
     };
-    let ((credentials, client, state_file), stop_signal) =
+    let ((credentials, client, state_file), mut stop_signal) =
         run_interruptible_start(0, load_files).await?;
     let network = *client.get_network();
     let limits = Limits {
@@ -113,7 +118,11 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     };
     let policy = arguments.policy.load_policy()?;
     let server = Server::new(create_settings(client, credentials, policy), limits)?;
-    let listener = bind_listener("--listen", arguments.listen)?;
+    let bind = async || bind_listener("--listen", arguments.listen);
+    let listener = tokio::select! {
+        result = retry_while_unavailable(bind) => result?,
+        () = &mut stop_signal => return Ok(()),
+    };
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
 
     let load_settings = move |previous_client: Client, node_error: &mut Option<anyhow::Error>| {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use morrow_core::ManagerSetup;
 use morrow_node::{Config, Setup, run_node};
+use morrow_service::dependencies::retry_while_unavailable;
 use morrow_service::logging::run_with_log_queue;
 use morrow_service::signals::{ReloadSignal, listen_for_stop_signal, wait_for_closed_input};
 use morrow_storage::{FileDisk, VoteLog};
@@ -78,9 +79,12 @@ impl NodeArguments {
                 }
             });
             // Unsealing the keys can be slow, so the signals are handled first.
-            let arguments = self.clone();
+            let load_setup = async || {
+                let arguments = self.clone();
+                spawn_blocking(move || arguments.load_setup()).await?
+            };
             let setup = tokio::select! {
-                result = spawn_blocking(move || arguments.load_setup()) => result??,
+                result = retry_while_unavailable(load_setup) => result?,
                 () = &mut stop => return Ok(()),
             };
             let manager = create_manager(&setup)?;

@@ -33,6 +33,7 @@ mod readers;
 mod reconfigure;
 mod signals;
 mod signatures;
+mod startup;
 mod submit;
 mod support;
 mod upgrade;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use morrow_node::{Replica, ReplicaApi};
 use morrow_observer::Observer;
+use morrow_service::dependencies::retry_while_unavailable;
 use morrow_service::logging::run_with_log_queue;
 use morrow_service::signals::{ReloadSignal, run_interruptible_start, wait_for_closed_input};
 use morrow_types::{Height, ValidatorIndex};
@@ -62,12 +63,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let observe = async {
         let reload_signal = ReloadSignal::install_handler()?;
         let open = async { Replica::open(&arguments.data_directory, &genesis, validator) };
-        let ((replica, mut failures), stop_signal) =
+        let ((replica, mut failures), mut stop_signal) =
             run_interruptible_start(arguments.to_height.is_some().into(), open).await?;
         let mut api = None;
         if let Some(config) = api_config {
             let (address, height) = (config.listen, replica.blocks.get_height().0);
-            api = Some(replica.serve_api(config, genesis.key_origin)?);
+            let serve = async || replica.serve_api(config.clone(), genesis.key_origin);
+            api = tokio::select! {
+                result = retry_while_unavailable(serve) => Some(result?),
+                () = &mut stop_signal => return Ok(()),
+            };
             tracing::info!(network_id = %network.id, height, api = %address, "observer started");
         }
         let observer = Arc::new(Observer::new(replica, network, verifier.into(), sources)?);

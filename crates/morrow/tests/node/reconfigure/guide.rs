@@ -38,7 +38,7 @@ fn guide_works_as_written() {
     network.run_script("rm wrapping-keys/share-1-*");
     assert_failure(
         &network.create_validator_command(1).output().unwrap(),
-        1,
+        75,
         "cannot unseal",
     );
 }

@@ -1,0 +1,169 @@
+//! What a start concludes from its data directory, its key directory and its dependencies.
+
+use std::fs;
+use std::net::TcpListener;
+
+use morrow_keys::SealingConfig;
+use rustix::process::Signal;
+
+use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
+
+const OUTDATED: &str = "the data directory is copied or outdated";
+const RETRYING: &str = "a dependency is unavailable; retrying";
+
+fn start_voting_network() -> TestNetwork {
+    let network = TestNetwork::start(&[]);
+    network.wait_for_metric(0, "morrow_voting", 1.0);
+    network
+}
+
+fn stop_all(network: &mut TestNetwork, signal: Signal) {
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, signal);
+    }
+}
+
+/// Puts `saved` in the place of validator 0's data directory, and restarts the stopped network.
+/// Returns whether that validator distrusted its vote log before any peer could warn it.
+fn is_saved_directory_lost(network: &mut TestNetwork) -> bool {
+    network.run_script("rm -r validator-0/data; mv saved validator-0/data");
+    network.spawn(0, network.create_validator_command(0));
+    wait_until("validator 0 serves HTTP", || {
+        network.get_http(0, "/healthz").is_some()
+    });
+    let is_lost =
+        (network.get_http(0, "/status.json").unwrap().1).contains("the vote log was lost");
+    network.start_validators(1..VALIDATOR_COUNT);
+    network.wait_for_metric(0, "morrow_voting", 1.0);
+    assert_eq!(network.read_log(0).contains(OUTDATED), is_lost);
+    is_lost
+}
+
+#[test]
+fn volume_that_returns_after_votes_from_another_directory_is_lost_state() {
+    let mut network = start_voting_network();
+    network.stop_validator(0, Signal::TERM);
+    network.run_script("mv validator-0/data saved");
+    network.start_validators(0..1);
+    network.wait_for_metric(0, "morrow_voting", 1.0);
+    stop_all(&mut network, Signal::KILL);
+    assert!(is_saved_directory_lost(&mut network));
+}
+
+#[test]
+fn volume_that_returns_before_any_other_vote_is_intact() {
+    let mut network = start_voting_network();
+    stop_all(&mut network, Signal::KILL);
+    network.run_script("mv validator-0/data saved");
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, "validator started");
+    network.stop_validator(0, Signal::TERM);
+    assert!(!is_saved_directory_lost(&mut network));
+}
+
+#[test]
+fn hard_link_backup_is_lost_state_after_a_stop_or_a_later_crash() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        let mut network = start_voting_network();
+        network.signal_validator(0, Signal::STOP);
+        network.run_script("cp -al validator-0/data saved");
+        network.signal_validator(0, Signal::CONT);
+        if signal == Signal::KILL {
+            network.run_script(
+                "while cmp -s saved/directory-id validator-0/directory-id-*-0; do sleep 0.1; done",
+            );
+        }
+        stop_all(&mut network, signal);
+        assert!(is_saved_directory_lost(&mut network));
+    }
+}
+
+#[test]
+fn renamed_vote_log_stops_the_validator() {
+    let mut network = start_voting_network();
+    network.run_script("mv validator-0/data/votes.log validator-0/data/votes.log.1");
+    assert_eq!(network.wait_for_exit(0).code(), Some(1));
+    assert!(network.read_log(0).contains("votes.log was deleted"));
+}
+
+#[test]
+fn start_waits_for_its_port() {
+    let mut network = TestNetwork::initialize(&[]);
+    let listener = TcpListener::bind(network.get_address(0, 2)).unwrap();
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, RETRYING);
+    drop(listener);
+    network.wait_for_log(0, "validator started");
+}
+
+#[test]
+fn start_waits_for_its_key_service_unless_that_denies_access() {
+    let mut network = TestNetwork::initialize(&[]);
+    let code_path = network.get_path(0, "exit-code");
+    let create_filter = |flag| {
+        let script = format!(
+            "[ ! -e '{0}' ] || exit $(cat '{0}'); base64 {flag}",
+            code_path.display()
+        );
+        vec!["sh".to_owned(), "-c".to_owned(), script]
+    };
+    network.edit_config(0, |config| {
+        config.sealing = Some(SealingConfig {
+            seal_command: create_filter(""),
+            unseal_command: create_filter("-d"),
+            timeout_seconds: None,
+        });
+    });
+    network.read_output("reconfigure seal --config validator-0/config.toml");
+    fs::write(&code_path, "77").unwrap();
+    let output = network.create_validator_command(0).output().unwrap();
+    assert_failure(&output, 1, "sealing.unseal_command failed");
+
+    fs::write(&code_path, "1").unwrap();
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, RETRYING);
+    fs::remove_file(code_path).unwrap();
+    network.wait_for_log(0, "validator started");
+}
+
+#[test]
+fn gateway_and_observer_wait_for_their_validators() {
+    let network = TestNetwork::initialize(&[]);
+    let [node, gateway, observer] = [0, 5, 6].map(|index| network.get_address(index, 1));
+    network.run_script(&format!(
+        "trap 'kill $(jobs -p)' EXIT
+        wait_for_log() {{ timeout 120 sh -c \"until grep -q '$1' gateway.log; do sleep 0.1; done\"; }}
+        umask 077
+        morrow keygen --output account.key
+        printf %064d 1 >token
+        flags='--genesis genesis.json --node http://{node}'
+        morrow gateway $flags --key account.key --token-file token --listen {gateway} 2>gateway.log &
+        morrow observe $flags --data-directory observer --listen {observer} &
+        wait_for_log '{RETRYING}'
+        for index in 0 1 2; do morrow validator --config validator-$index/config.toml & done
+        wait_for_log 'the gateway is listening'
+        timeout 120 morrow follow --genesis genesis.json --node http://{observer} --from-height 1 --to-height 2"
+    ));
+}
+
+#[test]
+fn new_installation_must_choose_a_retention_and_an_existing_one_still_starts() {
+    let mut network = TestNetwork::reserve();
+    let port = network.base_port;
+    network.read_output(&format!(
+        "dkg rehearse --validators 4 --directory . --base-port {port}"
+    ));
+    let address = network.get_address(4, 0);
+    network.read_output(&format!(
+        "reconfigure join --genesis genesis.json --address {address} --output validator-4"
+    ));
+    let new_config = morrow_node::Config::load(&network.get_path(4, "config.toml")).unwrap();
+    network.edit_config(1, |config| {
+        config.require_retention = new_config.require_retention
+    });
+    let output = network.create_validator_command(1).output().unwrap();
+    assert_failure(&output, 1, "retention_hours is not set");
+    network.edit_config(1, |config| config.retention_hours = Some(f64::INFINITY));
+    network.start_validators(0..3);
+    network.wait_for_log(0, "retention_hours is not set");
+}

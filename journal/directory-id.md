@@ -1,0 +1,35 @@
+# The key directory records the data directory's id
+
+## Problem
+
+A validator started before its data volume was mounted, recovered into an empty directory, and voted. When the volume returned during a restart of all validators, it resumed from the outdated vote log
+without a warning. The creation time of `votes.log` identifies an inode, and not the latest one. A backup of hard links passes that check too, as does any copy on a file system without creation times.
+
+## Options (reasoned; only the last was built)
+
+| Option | Why not |
+|---|---|
+| Refuse an empty directory without a flag | A replaced disk would need an operator, and backups would still pass. |
+| A random id for each new directory | Every backup of that directory has it. |
+| A random id for each start | A restored key backup would look like lost state, and more than f of them would halt the network. |
+| Renew the id at each start | After a shared power cut, more than f validators can start before their volumes are mounted. None of them can vote, yet all would have voided their real directories. |
+| **A serial and a nonce, renewed before the first vote, every 5 s and at a stop** | |
+
+The data directory is written first, so only a key directory is ever behind after a crash. A renewal takes the key directory's serial plus one, and does not count up from the data directory's.
+Otherwise two crashes in a row would lift a directory above its later replacement. The nonce separates the two if their serials are equal.
+
+A renewal costs four syncs. Only a run's first vote waits for one. A read-only key directory gets a warning and no protection, because 0.4.0 voted with one.
+
+## What stays an assumption
+
+A snapshot of a whole machine, and the old machine after a move, hold both ids. Their disks equal those after a power cut at that moment, and peers that saw the later votes may be down or hostile.
+The claim that no protocol can be safe here is too strong: one can treat every restart as lost state. But that validator needs a quorum of *other* validators, so one restart beside f silent members, or any
+restart of more than f, would halt the network. No protocol has both unaided restarts and safety against such a rollback, without a counter outside the machine. So an undeclared rollback of both directories counts toward f.
+
+## Containers
+
+The validator reads no boot id and no process id. `available_parallelism` applies the control group's CPU limit, and signal handlers are installed before any slow step, which process 1 needs.
+
+## Tests
+
+`directory_id.rs` in `morrow-storage` cuts the power at each operation of a renewal. `startup.rs` has the late volume and the hard links on real processes.

@@ -1,0 +1,21 @@
+# A start retries its dependencies
+
+## Problem
+
+A port or a key service that was unavailable for 3 s ended the validator with code 1, after which the unit leaves it stopped. After a shared power cut that can hit a quorum.
+
+## Decision
+
+A service retries for 15 s, and then exits with 75, which the unit restarts.
+
+| Other option (reasoned) | Why not |
+|---|---|
+| Only exit with 75 | Not every supervisor restarts, and most back off for minutes. |
+| Retry without a limit | A mistyped address would look like a running service that serves no health check. |
+| Retry only an unseal command that exits with 75 | Command lines of key services exit with 1 or 255 when the network is down. So the exception is the other way round: 77 means a wrong PIN. |
+
+A locked data directory is not retried, because a second process with the same key should not wait to take over.
+
+## Tests
+
+`start_waits_for_its_port` and its neighbors in `startup.rs`.
