@@ -12,7 +12,7 @@ The fix of [the expired cross certificate](expired-cross-certificate.md) checks 
 A reload refuses any new certificate that is outside its validity period.
 
 For an issuer that expires in place, no rule over the file is right: a chain with a needed intermediate looks like one with an unneeded cross-signature. The handshakes differ, though.
-The server is unready once a client has ended a handshake after its ClientHello, unless a client has completed a full handshake with as many invalid certificates in the chain.
+Release 0.4.0 was unready once a client has ended a handshake after its ClientHello, unless a client has completed a full handshake with as many invalid certificates in the chain.
 We first counted only the alert `certificate_expired`, but a model that tested the fix found that a refusal by grpcio does not arrive as one.
 Validators, observers and gateways share this. Starting as unready would not do, because a load balancer would then send no client that could prove the chain.
 
@@ -25,7 +25,11 @@ No rule in the server can close this. In TLS 1.3 a client judges the chain befor
 and the server must answer both cases alike. Ignoring self-signed certificates would pass the test, but not help a cross-signature. Letting a refusal lapse, or counting only known addresses,
 would make an unusable server ready again. The operator ends the exposure by removing the certificate, of which the log warns 14 days ahead.
 
+## Second fix
+
+No handshake changes readiness any more, because an outsider could take a working server out of its load balancer. The refusal is logged instead, beside the alert on expiry.
+The price is that a server whose needed issuer expires in place stays ready, after 14 days of alerts.
+
 ## Tests
 
-`reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_needs_no_alert` and `expired_issuer_ends_readiness_unless_a_client_accepts_the_chain`.
-The expected failure `known_issue_anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires` shows the unauthenticated refusal.
+`reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_is_logged` and `anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires`.

@@ -51,4 +51,4 @@ A validator that is moved by copying its data directory recovers first. If more 
 ## Test
 
 `damage_to_the_last_vote_in_a_power_cut_is_lost_state` and `copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not` in `crates/morrow-storage/tests/storage/votes.rs`.
-`known_issue_undeclared_snapshot_restore_casts_no_conflicting_vote` in `crates/morrow-core/tests/scripted/recovery.rs` runs the open case.
+A [directory id](../directory-id.md) has since narrowed the open case to snapshots that include the key directory, which are a stated assumption.

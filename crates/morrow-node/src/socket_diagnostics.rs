@@ -7,7 +7,7 @@ pub struct SocketInfo {
     pub lost_segment_count: u32,
 }
 
-pub use system::SocketDiagnostics;
+pub use system::{SocketDiagnostics, get_interface_index};
 
 #[cfg(target_os = "linux")]
 mod system {
@@ -34,6 +34,12 @@ mod system {
         bytes.copied().map_or(0, u32::from_ne_bytes)
     }
 
+    pub fn get_interface_index(socket: &impl std::os::fd::AsFd) -> u32 {
+        // The option is the same for IPv6.
+        let index = socket2::SockRef::from(socket).device_index_v4();
+        index.ok().flatten().map_or(0, u32::from)
+    }
+
     pub struct SocketDiagnostics(netlink_sys::Socket);
 
     impl SocketDiagnostics {
@@ -43,11 +49,13 @@ mod system {
             Ok(Self(kernel))
         }
 
-        /// Describes the open socket from `source` to `destination`.
+        /// Describes the open socket from `source` to `destination`. `interface_index` is that of
+        /// the device or VRF to which the socket is bound, or 0.
         pub fn query_socket(
             &self,
             source: SocketAddr,
             destination: SocketAddr,
+            interface_index: u32,
         ) -> Result<SocketInfo> {
             let mut request = NetlinkMessage::from(SockDiagMessage::InetRequest(InetRequest {
                 family: if source.is_ipv4() { AF_INET } else { AF_INET6 },
@@ -59,7 +67,7 @@ mod system {
                     destination_port: destination.port(),
                     source_address: source.ip(),
                     destination_address: destination.ip(),
-                    interface_id: 0,
+                    interface_id: interface_index,
                     cookie: ANY_COOKIE,
                 },
             }));
@@ -99,6 +107,10 @@ mod system {
 
     use anyhow::{Result, bail};
 
+    pub fn get_interface_index(_: &impl std::os::fd::AsFd) -> u32 {
+        0
+    }
+
     pub enum SocketDiagnostics {}
 
     impl SocketDiagnostics {
@@ -106,8 +118,30 @@ mod system {
             bail!("only Linux reports the owner and the losses of a TCP socket")
         }
 
-        pub fn query_socket(&self, _: SocketAddr, _: SocketAddr) -> Result<super::SocketInfo> {
+        pub fn query_socket(
+            &self,
+            _: SocketAddr,
+            _: SocketAddr,
+            _: u32,
+        ) -> Result<super::SocketInfo> {
             match *self {}
         }
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn socket_that_is_bound_to_a_device_is_found_only_by_its_index() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let destination = listener.local_addr().unwrap();
+    let socket = std::net::TcpStream::connect(destination).unwrap();
+    socket2::SockRef::from(&socket)
+        .bind_device(Some(b"lo"))
+        .unwrap();
+    let (diagnostics, source) = (
+        SocketDiagnostics::new().unwrap(),
+        socket.local_addr().unwrap(),
+    );
+    let is_found = |index| diagnostics.query_socket(source, destination, index).is_ok();
+    assert!(is_found(get_interface_index(&socket)) && !is_found(0));
 }

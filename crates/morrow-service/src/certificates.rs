@@ -15,6 +15,8 @@ use x509_cert::{TbsCertificate, Version};
 use crate::tls::TlsServer;
 
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
+const REFUSAL_WARNING: &str =
+    "a client has refused the server certificate, and an issuer is outside its validity period";
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// An X.509 certificate.
@@ -44,7 +46,6 @@ pub struct CertificateReport {
     pub is_server_authority: bool,
     /// The role, the path and the Unix time of expiry of each file.
     pub expiry_times: Vec<(&'static str, String, u64)>,
-    is_chain_refused: bool,
     /// For each client certificate, so that the expiry of any one changes the report.
     client_validities: Vec<bool>,
     warnings: Vec<String>,
@@ -226,7 +227,6 @@ impl CertificateReport {
             is_server_valid: true,
             is_server_authority: false,
             expiry_times: Vec::new(),
-            is_chain_refused: server.is_some_and(TlsServer::is_chain_refused),
             client_validities: Vec::new(),
             warnings: Vec::new(),
         };
@@ -245,6 +245,10 @@ impl CertificateReport {
                 ));
             }
         }
+        // A refusal is not authenticated, so it must not end readiness.
+        if server.is_some_and(TlsServer::is_chain_refused) {
+            report.warnings.push(REFUSAL_WARNING.to_owned());
+        }
         for file in clients {
             let validities = file.certificates.iter().map(|it| it.is_valid(now));
             report.client_validities.extend(validities);
@@ -257,12 +261,7 @@ impl CertificateReport {
 
     /// Returns why no client can connect, if that is so.
     pub fn get_server_problem(&self) -> Option<&'static str> {
-        if !self.is_server_valid {
-            return Some("the API certificate is outside its validity period");
-        }
-        (self.is_chain_refused).then_some(
-            "clients refuse the API certificate, because an issuer is outside its validity period",
-        )
+        (!self.is_server_valid).then_some("the API certificate is outside its validity period")
     }
 
     /// Logs each certificate that is unusable or expires soon.

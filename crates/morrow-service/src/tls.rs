@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
@@ -45,10 +45,8 @@ impl TlsServer {
     ) -> Result<Self> {
         let chain = CertificateFile::read_server_chain(chain_path)?;
         let certificates = chain.certificates.iter().map(|it| it.der.clone());
-        // The parser's own message can quote a line of the key.
-        let key = PrivateKeyDer::from_pem_slice(&read_secret_file(key_path)?).ok();
+        let key = read_private_key(key_path)?;
         let (key_path, chain_path) = (key_path.display(), chain_path.display());
-        let key = key.with_context(|| format!("{key_path} has no PEM private key"))?;
         let verifies_clients = client_verifier.offer_client_auth();
         let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -114,6 +112,26 @@ impl TlsServer {
         refused_count.min(self.chain.count_invalid_certificates())
             > self.verdicts.accepted_count.load(Ordering::Relaxed)
     }
+}
+
+fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    /// In the label of PKCS#8, and in a header of OpenSSL's earlier format.
+    const ENCRYPTION_MARK: &[u8] = b"ENCRYPTED";
+    let bytes = read_secret_file(path)?;
+    // The parser's own message can quote a line of the key.
+    if let Ok(key) = PrivateKeyDer::from_pem_slice(&bytes) {
+        return Ok(key);
+    }
+    if bytes
+        .windows(ENCRYPTION_MARK.len())
+        .any(|it| it == ENCRYPTION_MARK)
+    {
+        bail!(
+            "{} is encrypted; decrypt it with `openssl pkey`",
+            path.display()
+        );
+    }
+    bail!("{} has no PEM private key", path.display())
 }
 
 /// Some clients, such as grpcio, refuse a chain by closing the connection without an alert.

@@ -175,11 +175,13 @@ fn next_block_must_extend_the_log_before_a_jump() {
 
 /// The peers that hold the forgotten votes restart too, so no answer reveals the rollback.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_undeclared_snapshot_restore_casts_no_conflicting_vote() {
+fn undeclared_snapshot_of_the_data_directory_casts_no_conflicting_vote() {
     let mut cluster = start_cluster();
     cluster.cut_power(3);
     let backups = take_backups(&cluster);
+    let [data, keys] = [cluster.nodes[0].disk.clone(), Default::default()].map(std::sync::Arc::new);
+    let ids = morrow_storage::DirectoryIds::new(data, keys, &cluster.network, ValidatorIndex(0));
+    ids.renew_ids([1; 16]).unwrap();
     order_transfer(&mut cluster);
     cluster.run_for(5000);
     stop_all(&mut cluster);
@@ -188,13 +190,14 @@ fn known_issue_undeclared_snapshot_restore_casts_no_conflicting_vote() {
     for index in [0, 2] {
         cluster.nodes[index].disk.roll_back(&backups[index]);
     }
+    ids.void_outdated_votes().unwrap();
     for index in [0, 2, 3] {
         cluster.start(index);
     }
     cluster.run_for(10_000);
     let votes = cluster.list_votes(0);
     let is_contradicted = |old: &Subject| votes.iter().any(|vote| vote.conflicts_with(old));
-    assert!(!forgotten_votes.iter().any(is_contradicted), "known issue");
+    assert!(!forgotten_votes.iter().any(is_contradicted));
 }
 
 /// Validator 3 keeps the original log, and returns after the others have made `fork_ms` of another.

@@ -15,7 +15,7 @@ pub fn check_user_lookup(ip: IpAddr) -> Result<()> {
 
 /// Returns the id of the user that owns the open socket from `source` to `destination`.
 pub fn get_socket_user_id(source: SocketAddr, destination: SocketAddr) -> Result<u32> {
-    let info = SocketDiagnostics::new()?.query_socket(source, destination)?;
+    let info = SocketDiagnostics::new()?.query_socket(source, destination, 0)?;
     Ok(info.user_id)
 }
 

@@ -80,7 +80,7 @@ async fn used_port_and_locked_directory_are_refused_without_loss() {
         let output = network.create_validator_command(0).output().unwrap();
         assert_failure(
             &output,
-            1,
+            75,
             &format!("{address} ({setting}): Address already in use"),
         );
         // A child process of another test holds the listener until it has executed its program.

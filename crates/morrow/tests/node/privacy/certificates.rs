@@ -257,7 +257,7 @@ fn reload_refuses_a_new_expired_issuer() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn expired_issuer_ends_readiness_unless_a_client_accepts_the_chain() {
+async fn refusal_of_an_expired_issuer_is_logged() {
     check_expired_issuer(async |_, client| assert!(client.get_status().await.is_err())).await;
 }
 
@@ -289,10 +289,9 @@ async fn check_expired_issuer(refuse_chain: impl AsyncFn(&TestNetwork, &Connecto
     tls.network.start_validators(0..3);
 
     refuse_chain(&tls.network, &root_client).await;
-    wait_until("/readyz names the issuer", || {
-        (tls.network.get_http(0, "/readyz"))
-            .is_some_and(|(code, reason)| code == 503 && reason.contains("issuer"))
-    });
+    tls.network
+        .wait_for_log(0, "a client has refused the server certificate");
+    tls.network.wait_until_ready(0);
     issuer_client.get_status().await.unwrap();
     tls.reload_config();
     assert!(root_client.get_status().await.is_err());
@@ -300,8 +299,7 @@ async fn check_expired_issuer(refuse_chain: impl AsyncFn(&TestNetwork, &Connecto
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires() {
+async fn anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires() {
     let tls = TlsNetwork::initialize();
     append_expired_cross_certificate(&tls);
     let [chain_path, key_path] = ["api.pem", "api.key"].map(|name| tls.network.get_path(0, name));
@@ -317,11 +315,7 @@ async fn known_issue_anonymous_client_cannot_end_readiness_after_an_unneeded_cer
         .unwrap();
     let socket = tokio::io::join(client_hello.as_slice(), tokio::io::sink());
     assert!(server.accept_client(socket).await.is_err());
-    assert_eq!(
-        get_problem(),
-        None,
-        "known issue: an abandoned handshake counts as a refusal of the chain"
-    );
+    assert_eq!(get_problem(), None,);
 }
 
 /// Adds an expired certificate that no client needs to the server's chain.
@@ -343,4 +337,20 @@ fn create_anonymous_client() -> rustls::ClientConnection {
         .with_no_client_auth();
 
     rustls::ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap()).unwrap()
+}
+
+#[test]
+fn encrypted_private_key_is_named_as_such() {
+    let tls = TlsNetwork::initialize();
+    let label = "ENCRYPTED PRIVATE KEY-----";
+    tls.write_file(
+        "api.key",
+        &format!("-----BEGIN {label}\nAAAA\n-----END {label}\n"),
+    );
+    let [chain_path, key_path] = ["api.pem", "api.key"].map(|name| tls.network.get_path(0, name));
+    let verifier = rustls::server::WebPkiClientVerifier::no_client_auth();
+    let error = TlsServer::load(&chain_path, &key_path, verifier, &[])
+        .err()
+        .unwrap();
+    assert!(error.to_string().contains("is encrypted"), "{error}");
 }
