@@ -223,7 +223,9 @@ fn unusable_binary_leaves_its_member_unprepared_and_payments_continue() {
 fn member_that_was_down_follows_two_upgrades_by_itself() {
     let mut network = TestNetwork::initialize_with_next_release();
     for id in 0..4 {
-        network.install_release(id, NEXT + 1, create_release_script(NEXT + 1));
+        // `submit --wait` must outlast a time in which no validator listens.
+        let script = create_release_script(NEXT + 1).replacen('\n', "\nsleep 2\n", 1);
+        network.install_release(id, NEXT + 1, script);
     }
     network.start_validators(0..4);
     network.stop_validator(3, Signal::KILL);
