@@ -22,6 +22,7 @@ pub struct HandoverWithholder {
     machine: Box<dyn EpochMachine>,
     colluders: Vec<ValidatorIndex>,
     recipients: Vec<ValidatorIndex>,
+    wait_before_delivery: fn(),
     silence_member: Option<Box<dyn FnOnce() + Send>>,
     phase: Phase,
     now: Duration,
@@ -41,11 +42,18 @@ impl HandoverWithholder {
             machine,
             colluders,
             recipients,
+            wait_before_delivery: || {},
             silence_member: Some(Box::new(silence_member)),
             phase: Phase::Waiting,
             now: Duration::ZERO,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Calls `wait` when the member holds the certificate, and has not yet sent it.
+    pub fn with_wait_before_delivery(mut self, wait: fn()) -> Self {
+        self.wait_before_delivery = wait;
+        self
     }
 
     fn filter_output(&mut self, output: Output) {
@@ -59,6 +67,7 @@ impl HandoverWithholder {
             (&Phase::Withholding(height), Output::Event(Event::Certified(certificate)))
                 if is_stored_subject(certificate.subject, height) =>
             {
+                (self.wait_before_delivery)();
                 let message = Message::Certificate(Arc::clone(certificate));
                 self.outputs
                     .extend(address_copies(&self.recipients, &message));

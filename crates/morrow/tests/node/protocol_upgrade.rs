@@ -342,14 +342,17 @@ fn certificate_that_a_hostile_member_gives_to_one_peer_reaches_the_others() {
     network.start_validators(1..3);
     network.read_output(&network.prepare_upgrade(NEXT, 0..3));
 
-    // Member 3 is down, so member 2 holds two of three stored votes, and has one possible source.
+    // Member 3 is down, so only the hostile member has three stored votes. Member 2 is killed, or
+    // else it could fetch the certificate from member 1 just before that one switches.
+    network.wait_for_log(0, "the handover's certificate is withheld");
+    network.stop_validator(2, Signal::KILL);
+    assert_eq!(network.get_metric(1, "morrow_epoch"), 0.0);
+    network.signal_validator(0, Signal::CONT);
     network.wait_for_log(0, "the handover's certificate is delivered");
-    network.wait_for_metric(2, "morrow_protocol_version", NEXT.into());
-    assert_eq!(
-        network.get_metric(1, "morrow_protocol_version"),
-        f64::from(NEXT)
-    );
-    network.start_validators(3..4);
+    network.wait_for_metric(1, "morrow_protocol_version", NEXT.into());
+
+    // Neither version has a quorum, and member 1 is the only source of the certificate.
+    network.start_validators(2..4);
     network.wait_until_voting_under(NEXT, 1..4);
     network.pay_transfers();
 }
