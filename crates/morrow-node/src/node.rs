@@ -119,7 +119,10 @@ async fn open_resources(setup: Arc<Setup>) -> Result<(Listeners, DirectoryGuard,
             &setup.network,
             setup.index,
         )?;
-        Ok((listeners, guard, storage::open(disk, &setup)?))
+        let opened = storage::open(disk, &setup)?;
+        // On a full volume, the first attempt fails, and opening the directory frees space.
+        record_protocol_version(&setup.config, get_protocol_version());
+        Ok((listeners, guard, opened))
     };
     spawn_blocking(open_storage).await?
 }

@@ -82,10 +82,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if !error.is::<OutputClosed>() {
         write_error(&format!("{error:#}"));
     }
-    if error.is::<crate::upgrade::SwitchError>() {
-        return ExitCode::from(crate::upgrade::SwitchError::EXIT_CODE);
-    }
-    if error.is::<RetriesExhausted>() {
+    if error.is::<RetriesExhausted>() || error.is::<crate::upgrade::SwitchError>() {
         return ExitCode::from(TEMPORARY_FAILURE_CODE);
     }
     let is_usage_error = error.is::<UsageError>() || error.is::<morrow_ceremony::InvalidArgument>();

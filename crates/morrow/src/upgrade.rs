@@ -58,15 +58,11 @@ pub fn report_takeover_check(node: &NodeArguments, protocol_version: u32) -> Res
     result
 }
 
-/// The next binary has passed its check, and then could not be executed.
+/// The next binary has passed its check, and then could not be executed. The service manager restarts
+/// the validator, which checks the binary again.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct SwitchError(String);
-
-impl SwitchError {
-    /// `EX_TEMPFAIL`. The service manager restarts the validator, which checks the binary again.
-    pub const EXIT_CODE: u8 = 75;
-}
 
 /// The replacement of a validator that has stopped at a handover.
 pub struct Switch {

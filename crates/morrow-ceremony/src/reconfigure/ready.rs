@@ -50,7 +50,10 @@ impl<'a> Readiness<'a> {
     /// its member is unknown, since that client may carry this bank's own payments.
     pub fn sign_readiness(&self, signer: &AdminSigner) -> Result<SigningOutcome> {
         (self.store.config.api).check_client_members(&self.next.change, self.member)?;
-        check_installed_release(&self.store.config_path, self.next.change.protocol_version)?;
+        let version = self.next.change.protocol_version;
+        if version > self.proposed.current.change.protocol_version {
+            check_installed_release(&self.store.config_path, version)?;
+        }
         SignatureSet::for_readiness(self.channel, &self.next).add_signature(
             self.member,
             signer,

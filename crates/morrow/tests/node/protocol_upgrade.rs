@@ -359,6 +359,15 @@ fn certificate_that_a_hostile_member_gives_to_one_peer_reaches_the_others() {
 }
 
 #[test]
+fn joiner_of_an_upgraded_network_needs_no_second_binary() {
+    let mut network = TestNetwork::start(&[]);
+    network.upgrade_members(CURRENT, 0..4);
+    network.read_output("reconfigure rehearse --directory . --add 1 --timeout 90");
+    network.start_validators(4..5);
+    network.wait_until_voting_under(CURRENT, 0..5);
+}
+
+#[test]
 fn check_judges_the_files_of_earlier_releases_and_changes_none() {
     for (fixture, refusal) in [
         ("network-v1", None),
