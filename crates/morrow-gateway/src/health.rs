@@ -24,12 +24,8 @@ static HEALTH_QUERIES: Semaphore = Semaphore::const_new(256);
 
 impl Gateway {
     pub fn get_unready_reason(&self) -> Option<&'static str> {
-        if self.payer.get_followed_header().is_none() {
-            Some(
-                "the state file has no recent block: it is catching up, or no listed validator sends blocks",
-            )
-        } else if self.payer.get_state_file().has_recent_failure() {
-            Some("a transaction of the state file has just failed, as on a full disk")
+        if let Some(cause) = self.payer.find_unready_cause() {
+            Some(cause.get_message())
         } else if self.is_blocked_by_server_user.load(Ordering::Relaxed) {
             Some(
                 "a validator without TLS runs as an untrusted local user; see the log and MORROW_SERVER_USER_IDS",

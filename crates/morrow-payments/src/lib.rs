@@ -24,6 +24,7 @@ mod log;
 mod payer;
 mod payment;
 mod policy;
+mod readiness;
 mod reference;
 mod run;
 mod spelling;
@@ -40,8 +41,9 @@ pub use log::{LogImport, LogSpan};
 pub use payer::{Payer, PayerConfig, StoredReceipts};
 pub use payment::{FieldSet, Order, Origin, Payment};
 pub use policy::{PaymentPolicy, PolicyViolation};
+pub use readiness::UnreadyCause;
 pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
-pub use state_file::{LostPayment, Settlement, StateFile};
+pub use state_file::{LostPayment, Settlement, StateFile, yield_to_services};
 pub use status::{NextAction, PaymentStatus, ReferenceStatus, Refusal, UnknownResult};
 pub use timestamp::{InvalidTimestamp, Timestamp};
 

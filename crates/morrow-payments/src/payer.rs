@@ -18,7 +18,7 @@ use crate::run::{Pass, PaymentRun};
 use crate::submissions::Submissions;
 use crate::{
     Conflict, Order, Payment, PaymentPolicy, PaymentStatus, Reference, ReferenceState, Refusal,
-    Settlement, StateFile, Timestamp,
+    Settlement, StateFile, Timestamp, UnreadyCause,
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
@@ -264,6 +264,18 @@ impl Payer {
         let head = progress.head.filter(|_| !progress.needs_user())?;
         (head.is_new && head.received_at.elapsed() < self.get_max_block_gap())
             .then_some(head.header)
+    }
+
+    /// Returns `None` if a new payment would be sent at once.
+    pub fn find_unready_cause(&self) -> Option<UnreadyCause> {
+        // A failing state file also stops the reading of blocks, so it comes before their age.
+        let is_blocked = self.log.watch_progress().borrow().needs_user();
+        (is_blocked.then_some(UnreadyCause::Blocked))
+            .or(self.log.state_file.find_unready_cause())
+            .or(self
+                .get_followed_header()
+                .is_none()
+                .then_some(UnreadyCause::NoRecentBlock))
     }
 
     /// Reads the log up to the latest block. Without [`Self::start_shared_timeout`], only a stall

@@ -1,5 +1,6 @@
 //! Copies the write-ahead log into the database on its own thread, so that few commits wait for it.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use anyhow::Result;
 use rusqlite::Connection;
 
 use super::JoinOnDrop;
+use super::claim::InodeClaim;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -17,11 +19,12 @@ pub struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn spawn(connection: Connection) -> Result<Self> {
+    pub fn spawn(connection: Connection, claim: Arc<InodeClaim>) -> Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let run_checkpoints = move || {
             while stopped.recv_timeout(CHECKPOINT_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                run_checkpoint(&connection);
+                // A failed checkpoint loses nothing, and the next one repeats it.
+                drop(claim.guard_write(|| Ok(run_checkpoint(&connection))));
             }
         };
         let thread = std::thread::Builder::new().name("checkpoint".to_owned());

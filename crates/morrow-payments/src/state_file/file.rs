@@ -1,15 +1,11 @@
 //! Creates, opens and closes the record's database file.
 //!
-//! The file stays in write-ahead mode, so that a reader such as a backup blocks no payment. SQLite
-//! would apply the log that a kill leaves to any file that replaces this one. So the header says
-//! whether the file is open, and the lock file has a length of 1 while the header is known to say so.
+//! The file stays in write-ahead mode, so that a reader such as a backup blocks no payment.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, OpenOptions};
-use std::io::Read;
-use std::ops::Range;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -17,25 +13,21 @@ use morrow_crypto::PublicKey;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use tempfile::NamedTempFile;
 
+use super::activity::is_lock_timeout;
 use super::checkpointer::{Checkpointer, run_checkpoint};
+use super::claim::InodeClaim;
 use super::damage::{Damaged, classify_error};
 use super::index::Index;
+use super::lock_file::{Header, LockFile};
 use super::summary::Summary;
 use super::{Tables, migration};
 use crate::account::Account;
 
 /// Versions 1 and 2 are JSON lines. Version 3 has no checksums, and versions 4 and 5 have no block times.
 const FORMAT_VERSION: u32 = 6;
-const APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
-/// Replaces [`APPLICATION_ID`] from the first open to the last close.
+pub(super) const APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
+/// Formats 4 and 5 have this instead while they are open, and after a kill.
 const OPEN_APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
-const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
-/// The offset in SQLite's header of a byte that is 1 in rollback mode.
-const WRITE_VERSION_OFFSET: usize = 18;
-const USER_VERSION_RANGE: Range<usize> = 60..64;
-const APPLICATION_ID_RANGE: Range<usize> = 68..72;
-/// A change of the journal mode writes a journal with a header and one page.
-const MAX_MODE_JOURNAL_BYTES: u64 = 3 * 4096;
 /// How long another process's transaction can delay this one.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -54,8 +46,8 @@ pub struct Database {
     checkpointer: Option<Checkpointer>,
     /// Closing the connections deletes the log, which must not reappear beside a restored file.
     _directory: SyncOnDrop,
-    /// Every process holds it shared, so one that gets it exclusively is alone.
-    lock: File,
+    claim: Arc<InodeClaim>,
+    lock_file: LockFile,
 }
 
 struct SyncOnDrop(File);
@@ -121,14 +113,16 @@ impl Database {
             create_database(path, &summary)?;
         }
         let real_path = path.canonicalize()?;
-        let mut options = OpenOptions::new();
-        let options = options.append(true).create(true).mode(0o600);
-        let lock = options.open(real_path.with_added_extension("lock"))?;
-        let is_alone = lock.try_lock().is_ok();
+        let mut lock_file = LockFile::open(&real_path)?;
+        let lock_metadata = lock_file.read_metadata()?;
+        let is_alone = lock_file.acquire_lock()?;
+        let mut claim = InodeClaim::acquire(&real_path, &lock_metadata)?;
         if is_alone {
-            prepare_file(&real_path, &lock, account, is_adopted)?;
-        } else {
-            lock.lock_shared()?;
+            let header = Header::read_from(claim.get_descriptor())?;
+            lock_file.remove_foreign_journals(&real_path, &header)?;
+            replace_old_format(&real_path, &header, account, is_adopted)?;
+            // A conversion can replace the inode.
+            claim = InodeClaim::acquire(&real_path, &lock_metadata)?;
         }
         let connection = connect(&real_path)?;
         let version = read_format_version(&connection)?;
@@ -145,22 +139,14 @@ impl Database {
             index: Index::default(),
             checkpointer: None,
             _directory: SyncOnDrop(File::open(real_path.with_file_name(""))?),
-            lock,
+            claim: claim.into(),
+            lock_file,
         };
         enable_write_ahead_log(&file.connection)?;
-        if version < FORMAT_VERSION {
-            tracing::info!("converting {}", path.display());
-            let transaction = file
-                .connection
-                .transaction_with_behavior(TransactionBehavior::Immediate)?;
-            migration::migrate_in_place(&transaction, account, version)?;
-            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
-            transaction.commit()?;
+        if is_alone {
+            file.stamp_and_convert(account, version)?;
         }
         let migrated_paths = file.run_transaction(account, |tables| {
-            tables
-                .connection
-                .pragma_update(None, "application_id", OPEN_APPLICATION_ID)?;
             if is_adopted {
                 tables.adopt_network();
             }
@@ -171,12 +157,32 @@ impl Database {
             }
         })?;
         migrated_paths.iter().try_for_each(fs::remove_file)?;
-        if is_alone && run_checkpoint(&file.connection) {
-            file.lock.set_len(1)?;
-        }
-        file.checkpointer = Some(Checkpointer::spawn(connect(&real_path)?)?);
-        file.lock.lock_shared()?;
+        file.checkpointer = Some(Checkpointer::spawn(
+            connect(&real_path)?,
+            file.claim.clone(),
+        )?);
+        file.lock_file.admit_others()?;
         Ok(file)
+    }
+
+    /// Both are one transaction, because a change of the schema changes the stamp.
+    fn stamp_and_convert(&mut self, account: &Account, version: u32) -> Result<()> {
+        let header = Header::read_from(self.claim.get_descriptor())?;
+        let stamp = self.lock_file.add_stamp(&header)?;
+        let transaction =
+            (self.connection).transaction_with_behavior(TransactionBehavior::Immediate)?;
+        if version < FORMAT_VERSION {
+            tracing::info!("converting the state file from format {version}");
+            migration::migrate_in_place(&transaction, account, version)?;
+            transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+        }
+        transaction.pragma_update(None, "schema_version", stamp)?;
+        transaction.commit()?;
+        if run_checkpoint(&self.connection) {
+            self.lock_file.confirm_stamp(stamp)?;
+        }
+        Ok(())
     }
 
     /// Runs `job` atomically and durably.
@@ -194,7 +200,8 @@ impl Database {
             transaction.commit()?;
             Ok(value)
         };
-        run().map_err(classify_error).inspect_err(|error| {
+        let result = self.claim.guard_write(run).map_err(describe_lock_timeout);
+        result.map_err(classify_error).inspect_err(|error| {
             // The cached nodes may have changes that were rolled back.
             self.index = Index::default();
             if error.is::<Damaged>() {
@@ -206,51 +213,27 @@ impl Database {
     }
 }
 
-impl Drop for Database {
-    fn drop(&mut self) {
-        self.checkpointer = None;
-        // After a failure the header stays marked as open, as it does after a kill.
-        if self.lock.try_lock().is_ok() && clear_lock_file(&self.lock).is_ok() {
-            let _ = self.connection.busy_timeout(Duration::ZERO);
-            let _ = self
-                .connection
-                .pragma_update(None, "application_id", APPLICATION_ID);
-        }
+fn describe_lock_timeout(error: anyhow::Error) -> anyhow::Error {
+    if is_lock_timeout(&error) {
+        error.context(format!(
+            "another process has held its write lock for {BUSY_TIMEOUT:?}, and may be suspended"
+        ))
+    } else {
+        error
     }
 }
 
-fn clear_lock_file(lock: &File) -> std::io::Result<()> {
-    if lock.metadata()?.len() > 0 {
-        lock.set_len(0)?;
-        lock.sync_all()?;
-    }
-    Ok(())
-}
-
-/// Converts an older format, and removes the journals of a file that has been replaced.
-///
-/// Closing a descriptor releases SQLite's locks in the whole process, so the caller must be alone.
-fn prepare_file(path: &Path, lock: &File, account: &Account, is_adopted: bool) -> Result<()> {
-    let mut header = Vec::new();
-    (File::open(path)?.take(APPLICATION_ID_RANGE.end as u64)).read_to_end(&mut header)?;
-    header.resize(APPLICATION_ID_RANGE.end, 0);
-    let is_database = header.starts_with(SQLITE_MAGIC);
-    let is_replaced =
-        lock.metadata()?.len() > 0 && header[APPLICATION_ID_RANGE] == APPLICATION_ID.to_be_bytes();
-    // A file in rollback mode, as from `VACUUM INTO`, has no log of its own.
-    if !is_database || is_replaced || header[WRITE_VERSION_OFFSET] == 1 {
-        // An empty log may be that of a running backup.
-        remove_journal(path, "-wal", 1..u64::MAX)?;
-    }
-    // Since format 4 only a change of the mode has a rollback journal, and either mode is valid.
-    if is_database && header[USER_VERSION_RANGE] >= 4u32.to_be_bytes()[..] {
-        remove_journal(path, "-journal", 0..MAX_MODE_JOURNAL_BYTES)?;
-    }
-    clear_lock_file(lock)?;
+/// Converts formats 1 to 3. The caller must be alone.
+fn replace_old_format(
+    path: &Path,
+    header: &Header,
+    account: &Account,
+    is_adopted: bool,
+) -> Result<()> {
     if let Err(error) = migration::remove_temporary_files(path) {
         tracing::warn!(%error, "cannot remove the temporary copies of {}", path.display());
     }
-    if !is_database {
+    if !header.is_database() {
         return migration::migrate_json_lines(path, account, is_adopted);
     }
     let connection = connect(path)?;
@@ -258,17 +241,6 @@ fn prepare_file(path: &Path, lock: &File, account: &Account, is_adopted: bool) -
         3 => migration::migrate_format_3(path, account, &connection),
         _ => Ok(()),
     }
-}
-
-/// Removes the file at `path` with `suffix` appended, if its length is in `lengths`.
-fn remove_journal(path: &Path, suffix: &str, lengths: Range<u64>) -> Result<()> {
-    let mut journal_path = path.as_os_str().to_owned();
-    journal_path.push(suffix);
-    if fs::metadata(&journal_path).is_ok_and(|it| lengths.contains(&it.len())) {
-        fs::remove_file(journal_path)?;
-        sync_parent_directory(path)?;
-    }
-    Ok(())
 }
 
 fn connect(path: &Path) -> Result<Connection> {

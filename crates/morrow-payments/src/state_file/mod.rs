@@ -1,18 +1,22 @@
 //! An account's durable record of references, in one SQLite file.
 
+mod activity;
 mod blocking_condition;
 mod checkpointer;
+mod claim;
 mod damage;
 mod entry;
 mod file;
 mod history;
 mod index;
+mod lock_file;
 mod log_updates;
 mod migration;
 mod overrides;
 mod read_ahead;
 mod receipts;
 mod summary;
+mod suspension;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -23,8 +27,8 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
 
+use activity::Activity;
 use anyhow::{Context, Result, anyhow};
 pub(crate) use damage::{TransactionError, UnconfirmedCursor};
 pub use entry::Settlement;
@@ -33,6 +37,7 @@ use file::Database;
 pub(crate) use history::HistoryScan;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{Height, LogHeader, Network, Receipt};
+pub use suspension::yield_to_services;
 
 pub(crate) use summary::CompetingAttempt;
 use summary::{NetworkState, Summary};
@@ -41,11 +46,10 @@ use tokio::sync::{oneshot, watch};
 pub use trust::LostPayment;
 
 use crate::account::Account;
-use crate::{LogSpan, Reference, Timestamp};
+use crate::{LogSpan, Reference, Timestamp, UnreadyCause};
 
 /// The most jobs that share one commit.
 const MAX_JOBS_PER_COMMIT: usize = 4096;
-const RECENT_FAILURE_DURATION: Duration = Duration::from_secs(10);
 
 /// Reports a job's result, once that of the commit is known.
 type Reply = Box<dyn FnOnce(&Result<()>)>;
@@ -59,8 +63,7 @@ pub struct StateFile {
     /// Whether a follower has reached the end of the log since the record was opened. It is here
     /// because a service replaces its payer at each reload.
     pub(crate) has_reached_head: Arc<AtomicBool>,
-    /// The time of the latest failed transaction.
-    failed_at: watch::Receiver<Option<Instant>>,
+    activity: watch::Receiver<Activity>,
     jobs: mpsc::Sender<Job>,
     /// Dropped after `jobs`, whose closing ends the thread.
     _thread: Arc<JoinOnDrop>,
@@ -96,17 +99,17 @@ impl StateFile {
         let file = Database::open(path, &account, is_adopted).map_err(damage::classify_error);
         let file = file.context(description.clone())?;
         let (jobs, queue) = mpsc::channel();
-        let (failures, failed_at) = watch::channel(None);
+        let (activity_sender, activity) = watch::channel(Activity::default());
         let thread = std::thread::Builder::new()
             .name("record".to_owned())
             .spawn({
                 let account = account.clone();
-                move || run_jobs(file, &account, &queue, &description, &failures)
+                move || run_jobs(file, &account, &queue, &description, &activity_sender)
             })?;
         Ok(Self {
             account,
             has_reached_head: Arc::default(),
-            failed_at,
+            activity,
             jobs,
             _thread: Arc::new(JoinOnDrop(Some(thread))),
         })
@@ -139,10 +142,9 @@ impl StateFile {
             .await
     }
 
-    /// Returns whether a transaction has failed in the last few seconds. On a full disk a large one
-    /// fails while small ones still succeed.
-    pub fn has_recent_failure(&self) -> bool {
-        (self.failed_at.borrow()).is_some_and(|it| it.elapsed() < RECENT_FAILURE_DURATION)
+    /// Returns a cause if transactions fail or hang.
+    pub(crate) fn find_unready_cause(&self) -> Option<UnreadyCause> {
+        self.activity.borrow().find_unready_cause()
     }
 
     /// Returns the creation times of the files that have sent a row, and that no run has finished.
@@ -279,22 +281,22 @@ fn run_jobs(
     account: &Account,
     queue: &mpsc::Receiver<Job>,
     description: &str,
-    failures: &watch::Sender<Option<Instant>>,
+    activity: &watch::Sender<Activity>,
 ) {
     while let Ok(first) = queue.recv() {
         let jobs = std::iter::once(first).chain(queue.try_iter());
         let mut jobs = Vec::from_iter(jobs.take(MAX_JOBS_PER_COMMIT)).into_iter();
         let mut replies = Vec::new();
+        activity.send_modify(Activity::record_start);
         let result = file.run_transaction(account, |tables| {
+            activity.send_modify(Activity::record_lock);
             jobs.try_for_each(|job| {
                 let (reply, result) = job(Some(tables));
                 replies.push(reply);
                 result
             })
         });
-        if result.is_err() {
-            failures.send_replace(Some(Instant::now()));
-        }
+        activity.send_modify(|activity| activity.record_end(result.as_ref().err()));
         replies.extend(jobs.map(|job| job(None).0));
         let result = result.with_context(|| description.to_owned());
         replies.into_iter().for_each(|reply| reply(&result));

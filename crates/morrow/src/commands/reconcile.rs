@@ -80,6 +80,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ..
     } = &arguments;
     run_async(1, async {
+        morrow_payments::yield_to_services()?;
         let account = &arguments.account;
         let state_file = match arguments.adopt_state {
             Some(network_id) => account.adopt_state_file(&key, &network, network_id).await?,

@@ -150,9 +150,12 @@ fn row_of_another_copy_is_not_taken_for_a_payment() {
 async fn failure_is_remembered_after_a_later_transaction_succeeds() {
     let fixture = Fixture::load(4);
     let state_file = fixture.open_state_file().unwrap();
-    assert!(!state_file.has_recent_failure());
+    assert_eq!(state_file.find_unready_cause(), None);
     let failure = state_file.execute(|_| Err::<(), _>(anyhow!("disk full")));
     failure.await.unwrap_err();
     state_file.count_paid_references().await.unwrap();
-    assert!(state_file.has_recent_failure());
+    assert_eq!(
+        state_file.find_unready_cause(),
+        Some(UnreadyCause::TransactionFailed)
+    );
 }

@@ -143,7 +143,8 @@ impl Arguments {
         key: &SigningKey,
         pay: impl AsyncFnOnce(&Payer) -> Result<()>,
     ) -> Result<()> {
-        let record = self.account.open_state_file(key, &self.connection).await?;
+        morrow_payments::yield_to_services()?;
+        let state_file = self.account.open_state_file(key, &self.connection).await?;
         let config = PayerConfig {
             timeout: self.get_timeout(),
             stored_receipts: match self.file.file {
@@ -151,7 +152,7 @@ impl Arguments {
                 None => StoredReceipts::Own,
             },
         };
-        let mut payer = Payer::new(client.clone(), record, config);
+        let mut payer = Payer::new(client.clone(), state_file, config);
         payer.set_policy(self.policy.load_policy()?);
         // A file can take far longer than one timeout on a healthy network.
         if self.file.file.is_none() {

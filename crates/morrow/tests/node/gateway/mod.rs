@@ -8,6 +8,7 @@ mod faults;
 mod node_lists;
 pub mod property;
 mod readiness;
+mod shared_file;
 mod slow_clients;
 mod state_file;
 mod token_member;

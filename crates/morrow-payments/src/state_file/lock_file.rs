@@ -1,0 +1,135 @@
+//! The file beside the database that tells a process whether it is alone, and whether the journals
+//! beside it are the database's own.
+//!
+//! SQLite applies the write-ahead log that a kill leaves to whatever file has the path by then. That
+//! damages a restored backup, and a file that was written through another path. So each first user puts
+//! a random *stamp* into the database's header, as its schema version, and lists it in the lock file.
+
+use std::fs::{self, File, Metadata, OpenOptions};
+use std::io::Read;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::Result;
+
+use super::file::{APPLICATION_ID, sync_parent_directory};
+
+const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
+/// The offset of a byte that is 1 in rollback mode.
+const WRITE_VERSION_OFFSET: usize = 18;
+const SCHEMA_VERSION_RANGE: Range<usize> = 40..44;
+const USER_VERSION_RANGE: Range<usize> = 60..64;
+const APPLICATION_ID_RANGE: Range<usize> = 68..72;
+/// A change of the journal mode writes a journal with a header and one page.
+const MAX_MODE_JOURNAL_BYTES: u64 = 3 * 4096;
+
+/// The start of the database, without the changes in its journals.
+pub struct Header([u8; APPLICATION_ID_RANGE.end]);
+
+impl Header {
+    pub fn read_from(database: &File) -> Result<Self> {
+        let mut header = Self([0; _]);
+        let length = database.metadata()?.len().min(header.0.len() as u64);
+        database.read_exact_at(&mut header.0[..length as usize], 0)?;
+        Ok(header)
+    }
+
+    pub fn is_database(&self) -> bool {
+        self.0.starts_with(SQLITE_MAGIC)
+    }
+}
+
+/// Every user of the database holds it shared, so one that gets it exclusively is alone.
+pub struct LockFile {
+    file: File,
+    /// Those that the database may have if the write-ahead log is its own. Empty if that is unknown.
+    stamps: Vec<u8>,
+}
+
+impl LockFile {
+    pub fn open(database_path: &Path) -> Result<Self> {
+        let mut options = OpenOptions::new();
+        let options = options.read(true).write(true).create(true).mode(0o600);
+        let file = options.open(database_path.with_added_extension("lock"))?;
+        Ok(Self {
+            file,
+            stamps: Vec::new(),
+        })
+    }
+
+    pub fn read_metadata(&self) -> Result<Metadata> {
+        Ok(self.file.metadata()?)
+    }
+
+    /// Returns whether the caller is alone. Others then wait until [`Self::admit_others`]. All later
+    /// methods are for that time.
+    pub fn acquire_lock(&mut self) -> Result<bool> {
+        if self.file.try_lock().is_err() {
+            self.file.lock_shared()?;
+            return Ok(false);
+        }
+        self.file.read_to_end(&mut self.stamps)?;
+        Ok(true)
+    }
+
+    pub fn admit_others(&self) -> Result<()> {
+        Ok(self.file.lock_shared()?)
+    }
+
+    /// Removes the journals that do not belong to the database at `path`, which has `header`.
+    pub fn remove_foreign_journals(&mut self, path: &Path, header: &Header) -> Result<()> {
+        let is_replaced = match self.stamps.len() {
+            0 => false,
+            // Formats 4 and 5 had this length, and another application id, while they were open.
+            1 => header.0[APPLICATION_ID_RANGE] == APPLICATION_ID.to_be_bytes(),
+            _ => !(self.stamps.chunks(4)).any(|stamp| *stamp == header.0[SCHEMA_VERSION_RANGE]),
+        };
+        // A file in rollback mode, as from `VACUUM INTO`, has no log of its own.
+        if !header.is_database() || is_replaced || header.0[WRITE_VERSION_OFFSET] == 1 {
+            // An empty log may be that of a running backup.
+            remove_journal(path, "-wal", 1..u64::MAX)?;
+        }
+        if is_replaced || self.stamps.len() == 1 {
+            self.stamps.clear();
+        }
+        // Since format 4 only a change of the mode has a rollback journal, and either mode is valid.
+        if header.is_database() && header.0[USER_VERSION_RANGE] >= 4u32.to_be_bytes()[..] {
+            remove_journal(path, "-journal", 0..MAX_MODE_JOURNAL_BYTES)?;
+        }
+        Ok(())
+    }
+
+    /// Returns a new stamp. It is listed beside the earlier ones, because it reaches the header only
+    /// with a checkpoint.
+    pub fn add_stamp(&mut self, header: &Header) -> Result<i32> {
+        let stamp = rand::random_range(1..i32::MAX);
+        self.stamps.extend(&header.0[SCHEMA_VERSION_RANGE]);
+        self.stamps.extend(stamp.to_be_bytes());
+        self.write_stamps()?;
+        self.file.sync_all()?;
+        Ok(stamp)
+    }
+
+    /// Lists only `stamp`, which the header has by now.
+    pub fn confirm_stamp(&mut self, stamp: i32) -> Result<()> {
+        self.stamps = stamp.to_be_bytes().into();
+        self.write_stamps()
+    }
+
+    fn write_stamps(&self) -> Result<()> {
+        self.file.write_all_at(&self.stamps, 0)?;
+        Ok(self.file.set_len(self.stamps.len() as u64)?)
+    }
+}
+
+/// Removes the file at `path` with `suffix` appended, if its length is in `lengths`.
+fn remove_journal(path: &Path, suffix: &str, lengths: Range<u64>) -> Result<()> {
+    let mut journal_path = path.as_os_str().to_owned();
+    journal_path.push(suffix);
+    if fs::metadata(&journal_path).is_ok_and(|it| lengths.contains(&it.len())) {
+        fs::remove_file(journal_path)?;
+        sync_parent_directory(path)?;
+    }
+    Ok(())
+}

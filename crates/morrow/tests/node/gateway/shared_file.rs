@@ -1,0 +1,135 @@
+//! Processes that share a state file neither damage it nor block a gateway.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use rusqlite::Connection;
+
+use super::*;
+use crate::support::assert_failure;
+
+/// A hard link stands for a container that mounts only the file.
+const LINK_SCRIPT: &str = "mkdir container; ln bank.key.state container/";
+const LINK_FLAG: &str = " --state container/bank.key.state";
+
+#[test]
+fn second_path_is_refused_while_the_first_is_open() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_script(&format!(
+        "{LINK_SCRIPT}; ln -s container/bank.key.state symbolic"
+    ));
+    let mut gateway = GatewayProcess::start(&network, &account, LINK_FLAG);
+    let command = account.format_single("r1", 1);
+    assert_failure(&network.run_client(&command), 1, "under another path");
+    network.run_json(&(account.format_single("r2", 2) + " --state symbolic"));
+    gateway.client.pay_until_acknowledged(3..=3);
+    gateway.stop(Signal::TERM);
+    network.run_json(&command);
+    account.assert_paid(&network, 1..=3);
+}
+
+#[test]
+fn log_of_a_killed_gateway_is_not_applied_after_another_path_has_written() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_script(LINK_SCRIPT);
+    let mut gateway = GatewayProcess::start(&network, &account, LINK_FLAG);
+    let receipts = gateway.client.pay_until_acknowledged(1..=300);
+    gateway.stop(Signal::KILL);
+    network.run_json(&account.write_rows(&network, 301..=900));
+    let gateway = GatewayProcess::start(&network, &account, LINK_FLAG);
+    assert!(gateway.client.pay_until_acknowledged(1..=300) == receipts);
+    assert_eq!(gateway.client.look_up("r900").0, 200);
+    assert_paid_once(&network, &account, 900, &receipts);
+}
+
+fn is_write_locked(account: &Account) -> bool {
+    let connection = Connection::open(&account.state_path).unwrap();
+    connection.busy_timeout(Duration::from_secs(1)).unwrap();
+    connection.execute_batch("BEGIN IMMEDIATE").is_err()
+}
+
+/// Returns false if `child` has exited instead.
+fn suspend_process(child: &Child, signal: Signal) -> bool {
+    let has_state = |state| {
+        let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+        status.contains(state)
+    };
+    std::thread::sleep(Duration::from_millis(30));
+    send_signal(child.id(), signal);
+    wait_until("the command stops", || {
+        has_state("(stopped)") || has_state("(zombie)")
+    });
+    has_state("(stopped)")
+}
+
+/// Returns once the command has printed its first results, which are those of an earlier run.
+fn start_large_file(network: &TestNetwork, account: &Account) -> (String, Child) {
+    network.run_json(&account.write_rows(network, 101..=4196));
+    let line = account.write_rows(network, 101..=30_000);
+    let mut command = network.create_client_command(&format!("{line} --json"));
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = child.stdout.take().unwrap();
+    output.read_exact(&mut [0]).unwrap();
+    std::thread::spawn(move || std::io::copy(&mut output, &mut std::io::sink()));
+    (line, child)
+}
+
+#[test]
+fn terminal_suspends_a_command_only_between_its_transactions() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "--timeout 20");
+    let (_, mut child) = start_large_file(&network, &account);
+    for amount in 1..=5 {
+        assert!(suspend_process(&child, Signal::TSTP));
+        assert_eq!(
+            gateway
+                .client
+                .request_json(PAYMENT, &format_payment(amount))
+                .0,
+            200
+        );
+        send_signal(child.id(), Signal::CONT);
+    }
+    assert!(child.wait().unwrap().success());
+    account.assert_paid(&network, (1..=5).chain(101..=30_000));
+}
+
+#[test]
+fn command_that_is_stopped_in_a_transaction_releases_the_gateway() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "--timeout 20");
+    let (line, mut child) = start_large_file(&network, &account);
+    loop {
+        assert!(suspend_process(&child, Signal::STOP));
+        if is_write_locked(&account) {
+            break;
+        }
+        send_signal(child.id(), Signal::CONT);
+    }
+    let (status, _) = gateway.client.pay_reference("r1", 1);
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert_eq!(status, 200);
+    network.run_json(&line);
+    account.assert_paid(&network, (1..=1).chain(101..=30_000));
+}
+
+#[test]
+fn readiness_names_a_foreign_write_lock() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let writer = Connection::open(&account.state_path).unwrap();
+    writer.busy_timeout(TIMEOUT).unwrap();
+    writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+    gateway.client.wait_for_status("GET /readyz", 503);
+    gateway
+        .client
+        .assert_error("GET /readyz", "", 503, "write lock");
+    drop(writer);
+    gateway.client.wait_for_status("GET /readyz", 200);
+}
