@@ -33,7 +33,6 @@ impl proto::ListTransfersRequest {
             end: Some(range.end.into()),
             is_count_only,
             waits_for_block: true,
-            is_timestamp_only: false,
         }
     }
 

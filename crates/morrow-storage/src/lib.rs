@@ -38,7 +38,6 @@ mod salvage;
 mod scrub;
 mod sender_index;
 mod store;
-mod timestamps;
 mod unread_frames;
 mod vote_log;
 

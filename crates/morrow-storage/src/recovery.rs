@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use morrow_types::{
-    Batch, BatchId, BranchPosition, Checkpoint, ClockState, Height, RecoveryHistory, TransferKey,
-    WindowBlock,
+    Batch, BatchId, Checkpoint, ClockState, Height, LegacyRecoveries, TransferKey, WindowBlock,
 };
 use rangemap::RangeInclusiveMap;
 
@@ -66,7 +65,7 @@ pub(crate) struct Replay {
     pub may_lack_batches: bool,
     pub report: ReplayReport,
     /// By height, the recoveries of the block that was replayed last.
-    recoveries: RangeInclusiveMap<u64, RecoveryHistory>,
+    recoveries: RangeInclusiveMap<u64, LegacyRecoveries>,
 }
 
 /// Fills the catalog. In a writable directory it also trims a torn tail and syncs what it finds.
@@ -138,17 +137,15 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     Ok(replay)
 }
 
-/// Removes the heights from the catalog whose blocks the recoveries of the highest block exclude.
-fn exclude_abandoned_blocks(store: &Store, recoveries: &RangeInclusiveMap<u64, RecoveryHistory>) {
+/// Removes the heights from the catalog whose blocks a release before 0.5.0 has abandoned.
+fn exclude_abandoned_blocks(store: &Store, recoveries: &RangeInclusiveMap<u64, LegacyRecoveries>) {
     let Some((_, tip)) = recoveries.last_range_value() else {
         return;
     };
-    let (mut catalog, mut block) = (store.get_catalog_mut(), BranchPosition::default());
+    let mut catalog = store.get_catalog_mut();
     for (heights, history) in recoveries.iter() {
-        block.recoveries.clone_from(history);
         for height in heights.clone() {
-            block.height = Height(height);
-            if tip.excludes_block(&block) && !tip.is_block_undecidable(&block) {
+            if tip.excludes_block(Height(height), history) {
                 catalog.held.remove(height..=height);
                 catalog.damaged.remove(height..=height);
                 catalog.previously_held.remove(height..=height);

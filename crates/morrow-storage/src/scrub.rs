@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use morrow_types::{BranchPosition, Finality, Height};
+use morrow_types::{ClockState, Finality, Height};
 use rangemap::RangeInclusiveSet;
 
 use crate::BlockReader;
@@ -60,7 +60,7 @@ impl BlockReader {
 
     /// Tries a gap from its top, for as long as the headers link, because a network that loses blocks
     /// reuses their heights. Below a damaged or absent header, the links start again at a block that
-    /// has been held under the current highest block, or at a dropped block of the current branch.
+    /// has been held under the current highest block, or at a dropped block that can precede it.
     fn restore_gap(&self, first_height: u64, last_height: u64) -> Result<()> {
         let successor = ignore_damage(self.read_header(Height(last_height + 1)))?.flatten();
         let mut expected_digest = successor.map(|next| next.header.previous);
@@ -121,24 +121,24 @@ impl BlockReader {
         }
     }
 
-    /// Returns the highest of the dropped `heights` whose block is on the branch of the highest block.
+    /// Returns the highest of the dropped `heights` whose block can precede the highest block.
     /// That is the check by which a validator keeps readable blocks when it skips pruned heights.
     fn find_last_ancestor(&self, heights: RangeInclusive<u64>) -> Result<Option<u64>> {
-        let read_position = |height| -> Result<Option<BranchPosition>> {
+        let read_position = |height| -> Result<Option<_>> {
             Ok(self.peek_head(height)?.map(|(_, head)| {
-                let header = &head.certified.header;
-                BranchPosition::from_block(&self.store.network, header, &head.lane_indexes)
+                let clock = ClockState::decode(&self.store.network, &head.lane_indexes);
+                (head.certified.header, clock.recoveries)
             }))
         };
         let (first_height, last_height) = heights.into_inner();
-        // Blocks that have replaced the lower ones also show a fork that no recovery has recorded.
+        // Blocks that have replaced the lower ones also show a fork.
         if let Some((_, parent)) = self.peek_head(first_height - 1)?
             && let Some((_, child)) = self.peek_head(first_height)?
             && child.certified.header.previous != parent.certified.header.compute_digest()
         {
             return Ok(None);
         }
-        let Some(tip) = read_position(self.get_height().0)? else {
+        let Some((tip, tip_recoveries)) = read_position(self.get_height().0)? else {
             return Ok(None);
         };
         let mut next_height = Some(last_height);
@@ -148,12 +148,14 @@ impl BlockReader {
             };
             next_height = match read_position(height)? {
                 None => Some(height - 1),
-                Some(block)
-                    if tip.recoveries.includes_block(&block) && !tip.conflicts_with(&block) =>
+                Some((header, recoveries))
+                    if header.view < tip.view
+                        && header.timestamp_ms <= tip.timestamp_ms
+                        && !tip_recoveries.excludes_block(header.height, &recoveries) =>
                 {
                     return Ok(Some(height));
                 }
-                Some(_) => (tip.recoveries.iter_heights().map(|it| it.0))
+                Some(_) => (tip_recoveries.iter_heights().map(|it| it.0))
                     .filter(|it| *it < height)
                     .max(),
             };

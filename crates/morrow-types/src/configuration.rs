@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::change::BASE_FORMAT_VERSION;
 use crate::key_link::hash_key_link;
 use crate::{
-    BlockBody, BranchPosition, CertifiedHeader, Change, ChangeError, DurableBlock, EpochMember,
-    EpochOrigin, Genesis, HeaderVerifier, KeyLink, LanePolicy, MAX_EARLIER_LINKS, MemberId,
-    MerkleTree, Network, RecoveryHistory, hash_lane_indexes, hash_value,
+    BlockBody, CertifiedHeader, Change, ChangeError, DurableBlock, EpochMember, EpochOrigin,
+    Genesis, HeaderVerifier, KeyLink, LanePolicy, MAX_EARLIER_LINKS, MemberId, MerkleTree, Network,
+    hash_lane_indexes, hash_value,
 };
 
 /// The version of the peer protocol in epoch 0, which genesis does not name. It is part of the
@@ -149,26 +149,6 @@ impl Handover {
     /// Returns the epoch that the handover starts.
     pub fn get_epoch(&self) -> u64 {
         self.configuration.change.epoch
-    }
-
-    /// Returns the position of the handover's block.
-    pub fn to_position(&self, network: &Network) -> BranchPosition {
-        BranchPosition::from_block(network, &self.certified.header, &self.lane_indexes)
-    }
-
-    /// Returns whether the log with `recoveries` has abandoned this handover.
-    pub fn is_abandoned_by(&self, network: &Network, recoveries: &RecoveryHistory) -> bool {
-        let own = self.to_position(network);
-        recoveries.excludes_block(&own) && !recoveries.is_branch_evicted(own.height)
-    }
-
-    /// Returns whether `block` proves that its log does not have this handover. A branch that a
-    /// recovery has abandoned can have a certified handover into an epoch of the same number.
-    pub fn conflicts_with(&self, network: &Network, block: &BranchPosition) -> bool {
-        let own = self.to_position(network);
-        own.conflicts_with(block)
-            && !block.recoveries.is_branch_evicted(own.height)
-            && !own.recoveries.is_branch_evicted(block.height)
     }
 
     /// Checks that a quorum has certified the handover. `network` may describe any epoch.

@@ -189,7 +189,14 @@ impl Chain {
     #[allow(dead_code, reason = "the tests of the commands do not call it")]
     pub fn add_recovery(&mut self) {
         let height = Height(self.blocks.len() as u64);
-        self.clock.recoveries.add_recovery(height, &Digest([7; 32]));
+        let heights = self.clock.recoveries.iter_heights().chain([height]);
+        let mut recoveries = Vec::from_iter(heights.map(|height| (height, height.0)));
+        // Release 0.4.0 evicted recoveries in this way.
+        if recoveries.len() > 16 {
+            recoveries.remove(1);
+            recoveries[0].1 = u64::MAX;
+        }
+        self.clock.recoveries = recoveries.into_iter().collect();
     }
 
     fn advance_clock(&mut self, elapsed_ms: u64) {

@@ -181,7 +181,9 @@ impl TestLog {
     /// Appends a block that lists a recovery, as release 0.4.0 wrote it.
     pub fn append_recovery_block(&mut self) {
         let mut clock = ClockState::decode(&self.network, &self.lane_indexes);
-        (clock.recoveries).add_recovery(Height(self.blocks.len() as u64), &Digest([1; 32]));
+        clock.recoveries = [(Height(self.blocks.len() as u64), 1)]
+            .into_iter()
+            .collect();
         self.lane_indexes = vec![0; self.network.validator_count];
         clock.encode(&mut self.lane_indexes);
         self.append_block(get_unix_ms(), &[]);
