@@ -33,3 +33,17 @@ A machine whose links alone are too slow now has no excuse, and sweeps and tests
 
 Two tests turned out to pass by chance. Slow links raised the median receipt by 20 ms in only one of four seeds of release 0.4.0, so that test now compares the dispersal and the p99.
 A wrong first seed of an epoch can elect the right leader, so that test tries eight seeds.
+
+## A question for separate machines
+
+All runs of release 0.4.0 used one set of 150 machines on one day. Does the model also predict other machines and another size? One machine cannot answer that, because the
+hosts' preemptions are what is modelled. The smallest useful network has 31 validators, of which 21 must answer in every round.
+
+These are the predictions for `benchmark/plans/machine-model.toml` with release 0.4.0, written before any such run. Each is the median of six seeds in ms, with their range.
+
+| Condition | Notarize | Finalize | Stored | p50 |
+|---|---|---|---|---|
+| No faults | 24 (22 to 43) | 35 (30 to 37) | 36 (30 to 40) | 763 (755 to 826) |
+| withhold-votes | 67 (55 to 104) | 70 (57 to 95) | 64 (58 to 84) | 586 (554 to 746) |
+| censor-deadline+repeat-shards | 71 (47 to 106) | 70 (65 to 91) | 64 (60 to 89) | 690 (638 to 889) |
+| split-vote-silent+flood-snapshots | 72 (61 to 110) | 68 (64 to 74) | 66 (59 to 83) | 770 (638 to 919) |

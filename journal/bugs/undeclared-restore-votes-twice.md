@@ -50,5 +50,5 @@ A validator that is moved by copying its data directory recovers first. If more 
 
 ## Test
 
-`damage_to_the_last_vote_in_a_power_cut_is_lost_state` and `copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not` in `crates/morrow-storage/tests/storage/votes.rs`.
+`flipped_bit_in_the_last_group_before_a_power_cut_loses_no_vote` and `copy_of_a_used_log_is_lost_state_but_a_moved_log_is_not` in `crates/morrow-storage/tests/storage/votes.rs`.
 A [directory id](../directory-id.md) has since narrowed the open case to snapshots that include the key directory, which are a stated assumption.

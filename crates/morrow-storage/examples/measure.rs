@@ -54,36 +54,25 @@ fn open_directory(path: &Path, options: Options) -> Opened {
 }
 
 fn measure_votes(path: &Path) {
-    for vote_log_bytes in [Options::default().vote_log_bytes, 0] {
-        println!("vote log, {vote_log_bytes} bytes preallocated");
-        let options = Options {
-            vote_log_bytes,
-            ..Options::default()
-        };
-        let mut vote_log = open_directory(path, options).vote_log;
-        let (mut syncs, mut compactions) = (Samples::default(), Samples::default());
-        for view in 1..=3_000 {
-            syncs.time(|| {
-                let vote = LogRecord::Vote(Subject::Nullify { view: View(view) });
-                let certificate = LogRecord::Certificate(
-                    chain::create_finality(morrow_types::ProposalVersion::V2, view).finalization,
-                );
-                vote_log.append(&certificate).unwrap();
-                vote_log.append(&vote).unwrap();
-                vote_log.sync().unwrap();
-            });
-            // Without preallocation, a floor would make every other sync compact the file.
-            if vote_log_bytes > 0 {
-                let floor = LogRecord::PruneFloor(View(view));
-                (0..20).for_each(|_| vote_log.append(&floor).unwrap());
-                compactions.time(|| vote_log.compact().unwrap());
-            }
-        }
-        syncs.print("append and sync");
-        if vote_log_bytes > 0 {
-            compactions.print("compact");
-        }
+    let mut vote_log = open_directory(path, Options::default()).vote_log;
+    let (mut syncs, mut compactions) = (Samples::default(), Samples::default());
+    for view in 1..=3_000 {
+        syncs.time(|| {
+            let vote = LogRecord::Vote(Subject::Nullify { view: View(view) });
+            let certificate = LogRecord::Certificate(
+                chain::create_finality(morrow_types::ProposalVersion::V2, view).finalization,
+            );
+            vote_log.append(&certificate).unwrap();
+            vote_log.append(&vote).unwrap();
+            vote_log.sync().unwrap();
+        });
+        let floor = LogRecord::PruneFloor(View(view));
+        (0..20).for_each(|_| vote_log.append(&floor).unwrap());
+        compactions.time(|| vote_log.compact().unwrap());
     }
+    println!("vote log");
+    syncs.print("append and sync");
+    compactions.print("compact");
 }
 
 /// Writes one-second blocks, with a sync for every 50 ms of batches, and then reads them.

@@ -167,7 +167,7 @@ impl ReplayedBlocks {
             file.append_value(FrameKind::SegmentStart, &start)?;
             (file.append_value(FrameKind::Truncation, &kept_height)).map(drop)
         };
-        LogFile::create(&store.directory, &get_segment_name(number), number, 0, fill).map(drop)
+        LogFile::create(&store.directory, &get_segment_name(number), number, fill).map(drop)
     }
 }
 

@@ -28,6 +28,6 @@ pub(crate) fn restore_loss_view(
         return Ok(stored.flatten());
     };
     let fill = |file: &mut LogFile| file.append_value(FrameKind::BatchLoss, &view).map(drop);
-    LogFile::create(directory, FILE_NAME, 0, 0, fill)?;
+    LogFile::create(directory, FILE_NAME, 0, fill)?;
     Ok(Some(view))
 }

@@ -396,5 +396,5 @@ fn create_segment(
         first_height: Height(store.get_catalog().first_height),
     };
     let fill = |file: &mut LogFile| file.append_value(FrameKind::SegmentStart, &start).map(drop);
-    LogFile::create(&store.directory, &get_segment_name(number), number, 0, fill)
+    LogFile::create(&store.directory, &get_segment_name(number), number, fill)
 }

@@ -115,12 +115,17 @@ impl Directory {
 
     /// Returns whether the header is intact. An intact header of another owner is an error.
     pub fn check_header(&self, file: &File) -> Result<bool> {
+        Ok(self.read_version(file)?.is_some())
+    }
+
+    /// Like [`Self::check_header`], and returns the format version of an intact header.
+    pub fn read_version(&self, file: &File) -> Result<Option<u32>> {
         let mut bytes = [0; FILE_HEADER_BYTES];
         let header = ignore_damage(file.read_at(0, &mut bytes))?
             .and_then(|()| FileHeader::try_from_slice(strip_checksum(0, &bytes)?).ok())
             .filter(|header| header.magic == MAGIC);
         let Some(header) = header else {
-            return Ok(false);
+            return Ok(None);
         };
         let file = file.name.to_string();
         if !(1..=STORAGE_FORMAT_VERSION).contains(&header.version) {
@@ -140,7 +145,7 @@ impl Directory {
                 actual: header.validator,
                 expected,
             }),
-            _ => Ok(true),
+            _ => Ok(Some(header.version)),
         }
     }
 }
@@ -156,6 +161,14 @@ impl File {
     fn new(name: &str, handle: Arc<dyn DiskFile>) -> Self {
         let name = name.into();
         Self { name, handle }
+    }
+
+    /// Returns a file of the same name whose operations pass through the result of `wrap`.
+    pub fn wrap_handle<T: DiskFile + 'static>(
+        &self,
+        wrap: impl FnOnce(Arc<dyn DiskFile>) -> T,
+    ) -> Self {
+        Self::new(&self.name, Arc::new(wrap(self.handle.clone())))
     }
 
     /// Reports a short file as damage.

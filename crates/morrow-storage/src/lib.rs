@@ -26,6 +26,7 @@ mod lookup;
 mod manifest;
 #[cfg(feature = "simulation")]
 mod memory;
+mod mirror;
 mod open;
 mod options;
 mod permanent_log;

@@ -42,13 +42,22 @@ impl LogFile {
         directory: &Directory,
         name: &str,
         segment: u32,
-        preallocated_bytes: u64,
+        fill: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Self> {
+        Self::create_with_layout(directory, name, segment, Ok, fill)
+    }
+
+    /// Like [`Self::create`], and writes to the file into which `prepare` turns the empty one.
+    pub fn create_with_layout(
+        directory: &Directory,
+        name: &str,
+        segment: u32,
+        prepare: impl FnOnce(File) -> Result<File>,
         fill: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<Self> {
         let temporary_name = format!("{name}.tmp");
         directory.remove_file(&temporary_name)?;
-        let file = directory.create_file(&temporary_name)?;
-        file.preallocate(preallocated_bytes)?;
+        let file = prepare(directory.create_file(&temporary_name)?)?;
         file.write_at(0, &directory.encode_header())?;
         let mut log = Self::new(file, segment, FIRST_FRAME_OFFSET);
         fill(&mut log)?;
@@ -311,9 +320,17 @@ pub(crate) fn read_values<T: BorshDeserialize>(
     name: &str,
     expected_kind: FrameKind,
 ) -> Result<Option<(Vec<T>, Scan)>> {
-    let Some(file) = directory.open_file(name)? else {
-        return Ok(None);
-    };
+    let file = directory.open_file(name)?;
+    file.map(|file| decode_frames(directory, &file, expected_kind))
+        .transpose()
+}
+
+/// Decodes every valid frame of `file`.
+pub(crate) fn decode_frames<T: BorshDeserialize>(
+    directory: &Directory,
+    file: &File,
+    expected_kind: FrameKind,
+) -> Result<(Vec<T>, Scan)> {
     let (mut values, mut has_invalid_value) = (Vec::new(), false);
     let mut frame_ends = vec![FIRST_FRAME_OFFSET];
     let visit = |kind, location: Location, payload: &[u8]| {
@@ -324,13 +341,13 @@ pub(crate) fn read_values<T: BorshDeserialize>(
         }
     };
     let synced = FIRST_FRAME_OFFSET..FIRST_FRAME_OFFSET;
-    let mut scan = scan_frames(directory, &file, 0, synced, visit)?;
+    let mut scan = scan_frames(directory, file, 0, synced, visit)?;
     // A running validator moves the tail and the watermark under a reader that holds no lock.
     scan.is_damaged |= has_invalid_value
         || (directory.is_writable()
-            && has_tail(&file, scan.end)?
-            && !is_watermark_explained(&file, &frame_ends)?);
-    Ok(Some((values, scan)))
+            && has_tail(file, scan.end)?
+            && !is_watermark_explained(file, &frame_ends)?);
+    Ok((values, scan))
 }
 
 fn encode_watermark(offset: u32) -> Vec<u8> {

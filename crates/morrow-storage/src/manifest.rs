@@ -131,7 +131,7 @@ impl Manifest {
 
     pub fn write(&self, directory: &Directory) -> Result<()> {
         let fill = |file: &mut LogFile| file.append_value(FrameKind::Manifest, self).map(drop);
-        LogFile::create(directory, MANIFEST_NAME, 0, 0, fill).map(drop)
+        LogFile::create(directory, MANIFEST_NAME, 0, fill).map(drop)
     }
 
     fn is_valid(&self) -> bool {

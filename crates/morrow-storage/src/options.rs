@@ -21,7 +21,7 @@ pub struct Options {
     pub manifest_interval_bytes: u64,
     /// The blocks written between manifests. Retention advances with each manifest.
     pub manifest_interval_blocks: usize,
-    /// The preallocated size of the vote log.
+    /// The preallocated size of the vote log, which holds each record twice.
     pub vote_log_bytes: u32,
     /// The limit on the block heads and transfers that readers cache.
     pub cache_bytes: usize,
@@ -42,7 +42,7 @@ impl Default for Options {
             segment_bytes: 256 << 20,
             manifest_interval_bytes: 64 << 20,
             manifest_interval_blocks: 256,
-            vote_log_bytes: 1 << 20,
+            vote_log_bytes: 2 << 20,
             cache_bytes: 16 << 20,
             has_sender_indexer: false,
             sender_run_entries: 1 << 18,

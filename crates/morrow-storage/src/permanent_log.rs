@@ -61,7 +61,7 @@ impl<T: PermanentRecord> Contents<T> {
             .map(|number| format!("{}{number}", get_quarantine_prefix::<T>()))
             .find(|name| !names.contains(name))
             .expect("there are more candidates than files");
-        LogFile::create(directory, T::FILE_NAME, 0, 0, |replacement| {
+        LogFile::create(directory, T::FILE_NAME, 0, |replacement| {
             append_records(replacement, &self.records)?;
             replacement.sync()?;
             if let Some(mut file) = directory.open_file(T::FILE_NAME)? {
@@ -141,7 +141,7 @@ impl<T: PermanentRecord> PermanentLog<T> {
     }
 
     pub fn write_file(directory: &Directory, records: &[T]) -> Result<LogFile> {
-        LogFile::create(directory, T::FILE_NAME, 0, 0, |file| {
+        LogFile::create(directory, T::FILE_NAME, 0, |file| {
             append_records(file, records)
         })
     }

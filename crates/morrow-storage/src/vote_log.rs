@@ -1,16 +1,21 @@
 //! The log of votes, proposals and certificates: one preallocated file, rewritten when it is full.
+//!
+//! A vote leaves after one sync. The watermark that covers it becomes durable only with the next, so
+//! after a power cut, damage to the vote would look like a torn tail. The file therefore holds the
+//! log twice, and a start takes the longer copy. See `journal/one-sync-per-vote.md`.
 
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use morrow_crypto::Digest;
-use morrow_types::{LogRecord, View};
+use morrow_types::{LogRecord, View, encode};
 
 use crate::Disk;
-use crate::directory::Directory;
+use crate::directory::{Directory, File};
 use crate::error::{Poisonable, Result};
-use crate::frame::FrameKind;
-use crate::log_file::{LogFile, read_values};
+use crate::frame::{FRAME_HEADER_BYTES, FrameKind};
+use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, decode_frames};
+use crate::mirror::{create_copies, get_copy_capacity, open_copies};
 
 pub(crate) const VOTE_LOG_NAME: &str = "votes.log";
 /// An empty file whose presence voids the `VoteFloor` of the log.
@@ -20,6 +25,11 @@ const LOST_MARKER_NAME: &str = "votes.lost";
 const CREATION_TIME_TAG: u8 = u8::MAX;
 /// Releases up to 0.4.0 ended the log with this frame at a clean stop.
 const CLEAN_STOP_TAG: u8 = u8::MAX - 1;
+/// The space that the file header and the creation time can take.
+const OVERHEAD_BYTES: usize =
+    FIRST_FRAME_OFFSET as usize + FRAME_HEADER_BYTES + 1 + size_of::<u128>();
+/// A file of an earlier format version holds the log once.
+const FIRST_MIRRORED_VERSION: u32 = 5;
 
 enum Entry {
     Record(LogRecord),
@@ -59,28 +69,27 @@ impl VoteLog {
         records: Vec<LogRecord>,
         file_bytes: u32,
     ) -> Result<Self> {
-        let file = write_file(&directory, &records, file_bytes)?;
+        let (file, capacity) = write_file(&directory, &records, file_bytes)?;
         if !records.iter().any(is_vote_floor) && directory.open_file(LOST_MARKER_NAME)?.is_some() {
             directory.remove_file(LOST_MARKER_NAME)?;
             directory.sync()?;
         }
         Ok(Self(Poisonable::new(Writer {
             directory,
-            compacted_bytes: file.get_end(),
             file,
+            capacity,
             file_bytes,
             records,
-            has_unsynced_vote: false,
         })))
     }
 
     /// Appends `record`, which is durable after the next [`VoteLog::sync`].
     pub fn append(&mut self, record: &LogRecord) -> Result<()> {
         self.0.run(|writer| {
+            writer.reserve_space(count_frame_bytes(record))?;
             if !is_vote_floor(record) && writer.records.iter().all(is_vote_floor) {
                 append_creation_time(&mut writer.file)?;
             }
-            writer.has_unsynced_vote |= matches!(record, LogRecord::Vote(_));
             writer.file.append_value(FrameKind::LogRecord, record)?;
             writer.records.push(record.clone());
             if matches!(record, LogRecord::PruneFloor(_)) {
@@ -90,48 +99,51 @@ impl VoteLog {
         })
     }
 
-    /// Makes all appended records durable.
+    /// Makes all appended records durable, with one sync of the file.
     pub fn sync(&mut self) -> Result<()> {
-        self.0.run(|writer| {
-            writer.file.sync()?;
-            // Until the watermark is durable too, damage to the vote would look like a torn tail.
-            if std::mem::take(&mut writer.has_unsynced_vote) {
-                writer.file.get_file().sync()?;
-            }
-            writer.compact_above(writer.file_bytes.saturating_mul(2))
-        })
+        self.0.run(|writer| writer.file.sync())
     }
 
     /// Drops the pruned records from the file if it is nearly full, and is free otherwise.
     ///
     /// A driver calls this after it has reported a sync, so that no vote waits for the rewrite.
-    /// Without such calls, [`VoteLog::sync`] compacts the file at twice its preallocated size.
+    /// Without such calls, [`VoteLog::append`] compacts the file once it is full.
     pub fn compact(&mut self) -> Result<()> {
         self.0
-            .run(|writer| writer.compact_above(writer.file_bytes / 8 * 7))
+            .run(|writer| writer.reserve_space(writer.capacity as usize / 8))
     }
 }
 
 struct Writer {
     directory: Directory,
     file: LogFile,
+    /// The bytes that each copy in `file` can hold.
+    capacity: u32,
+    /// The size of a new file, unless its records need more.
     file_bytes: u32,
-    /// The file's length after the last rewrite.
-    compacted_bytes: u32,
     /// The records that the next rewrite keeps, in write order.
     records: Vec<LogRecord>,
-    has_unsynced_vote: bool,
 }
 
 impl Writer {
-    fn compact_above(&mut self, threshold_bytes: u32) -> Result<()> {
-        // Waiting for the file to double keeps the total cost linear while nothing is pruned.
-        if self.file.get_end() > threshold_bytes.max(self.compacted_bytes.saturating_mul(2)) {
-            self.file = write_file(&self.directory, &self.records, self.file_bytes)?;
-            self.compacted_bytes = self.file.get_end();
+    /// Rewrites the file unless each copy has space for `byte_count` more bytes and a creation time.
+    fn reserve_space(&mut self, byte_count: usize) -> Result<()> {
+        if self.file.get_end() as usize + byte_count + OVERHEAD_BYTES > self.capacity as usize {
+            let file_bytes = self.file_bytes.max(get_file_bytes(byte_count));
+            (self.file, self.capacity) = write_file(&self.directory, &self.records, file_bytes)?;
         }
         Ok(())
     }
+}
+
+fn count_frame_bytes(record: &LogRecord) -> usize {
+    FRAME_HEADER_BYTES + encode(record).len()
+}
+
+/// Returns the size of a file in which `frame_bytes` fill under half of each copy. The free half
+/// keeps the total cost of the rewrites linear while nothing is pruned.
+fn get_file_bytes(frame_bytes: usize) -> u32 {
+    u32::try_from(4 * (frame_bytes + 2 * OVERHEAD_BYTES)).unwrap_or(u32::MAX)
 }
 
 /// Lets a start recognize a copy of `file`, which may lack the original's later votes. A log that
@@ -143,8 +155,16 @@ fn append_creation_time(file: &mut LogFile) -> Result<()> {
     Ok(())
 }
 
-fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> Result<LogFile> {
-    LogFile::create(directory, VOTE_LOG_NAME, 0, file_bytes.into(), |file| {
+/// Returns the new file, and the capacity of each of its copies.
+fn write_file(
+    directory: &Directory,
+    records: &[LogRecord],
+    file_bytes: u32,
+) -> Result<(LogFile, u32)> {
+    let frame_bytes = records.iter().map(count_frame_bytes).sum();
+    let capacity = get_copy_capacity(file_bytes.max(get_file_bytes(frame_bytes)));
+    let prepare = |file| create_copies(&file, capacity);
+    let file = LogFile::create_with_layout(directory, VOTE_LOG_NAME, 0, prepare, |file| {
         if !records.iter().all(is_vote_floor) {
             append_creation_time(file)?;
         }
@@ -152,7 +172,26 @@ fn write_file(directory: &Directory, records: &[LogRecord], file_bytes: u32) -> 
             file.append_value(FrameKind::LogRecord, record)?;
         }
         Ok(())
-    })
+    })?;
+    Ok((file, capacity))
+}
+
+/// Returns the entries of the longest copy in `file`, and whether any copy is damaged. One wide
+/// fault can have reached the tail of the other copy too, so an intact copy does not excuse damage.
+fn read_entries(directory: &Directory, file: &File) -> Result<(Vec<Entry>, bool)> {
+    let [first, second] = open_copies(file)?;
+    let version = directory.read_version(file)?;
+    let copies = match version.max(directory.read_version(&second)?) {
+        Some(FIRST_MIRRORED_VERSION..) => vec![first, second],
+        _ => vec![file.clone()],
+    };
+    let (mut longest, mut is_damaged) = (Vec::new(), false);
+    for copy in copies {
+        let (entries, scan) = decode_frames(directory, &copy, FrameKind::LogRecord)?;
+        longest = std::cmp::max_by_key(longest, entries, Vec::len);
+        is_damaged |= scan.is_damaged;
+    }
+    Ok((longest, is_damaged))
 }
 
 fn is_vote_floor(record: &LogRecord) -> bool {
@@ -162,11 +201,11 @@ fn is_vote_floor(record: &LogRecord) -> bool {
 /// Returns the unpruned records. They include no `VoteFloor` and no nonce
 /// if the file is missing, damaged, a copy, or marked as lost.
 pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
-    let Some((entries, scan)) = read_values(directory, VOTE_LOG_NAME, FrameKind::LogRecord)? else {
+    let Some(file) = directory.open_file(VOTE_LOG_NAME)? else {
         return Ok(Vec::new());
     };
-    let file = directory.open_file(VOTE_LOG_NAME)?;
-    let actual_ns = file.map_or(Ok(None), |file| file.get_creation_time_ns())?;
+    let (entries, is_damaged) = read_entries(directory, &file)?;
+    let actual_ns = file.get_creation_time_ns()?;
     let (mut records, mut is_copy) = (Vec::new(), false);
     for entry in entries {
         match entry {
@@ -176,7 +215,7 @@ pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
             Entry::CleanStop => {}
         }
     }
-    let is_lost = scan.is_damaged || directory.open_file(LOST_MARKER_NAME)?.is_some();
+    let is_lost = is_damaged || directory.open_file(LOST_MARKER_NAME)?.is_some();
     if is_lost || is_copy {
         records.retain(|record| !is_vote_floor(record));
         for record in &mut records {

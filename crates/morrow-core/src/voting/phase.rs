@@ -66,7 +66,7 @@ impl VoteState {
 
     pub(super) fn raise_prune_floor(&mut self, io: &mut Context, floor: View) {
         self.prune_floor = floor;
-        io.write_log(LogRecord::PruneFloor(floor));
+        io.defer_prune_floor(floor);
     }
 
     /// Stops voting until [`Self::resume_voting`], also across a restart.

@@ -211,6 +211,11 @@ impl Scenario {
             machine.kibibyte_cost_ns,
             0..=100_000_000,
         )?;
+        check_range(
+            "sync_jitter_percent",
+            machine.sync_jitter_percent.into(),
+            0..=100,
+        )?;
         check_range("sync_us", self.machine.sync_us, 0..=10_000_000)?;
         check_range(
             "clock_error_ms",

@@ -42,7 +42,7 @@ impl Run {
             entry_count: 0,
         };
         let (name, salt) = (run.get_name(), run.get_checksum_salt());
-        let result = LogFile::create(directory, &name, salt, 0, |file| {
+        let result = LogFile::create(directory, &name, salt, |file| {
             let mut page = Vec::with_capacity(PAGE_ENTRIES as usize);
             loop {
                 page.clear();

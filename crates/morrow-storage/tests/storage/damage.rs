@@ -95,7 +95,9 @@ fn a_flipped_bit_in_any_byte_is_never_served_and_is_repaired() {
                 repaired_count += usize::from(check_and_repair(opened, &chain) > 0);
                 let opened = open_disk(&disk.take_durable_snapshot(), options).unwrap();
                 assert_eq!(check_and_repair(opened, &chain), 0, "{name} at {offset}");
-                byte_count += 1;
+                // The vote log takes at least two pages, whatever size the options ask for.
+                byte_count +=
+                    usize::from(name != "votes.log" || offset < options.vote_log_bytes.into());
             }
         }
     }

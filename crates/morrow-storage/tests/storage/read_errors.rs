@@ -66,7 +66,11 @@ fn unreadable_vote_above_the_watermark_is_no_torn_tail() {
     let offset = bytes.iter().rposition(|byte| *byte != 0).unwrap();
     disk.fail_reads("votes.log", offset as u64, Errno::IO, u64::MAX);
     let restored = open_disk(&disk, Options::default()).unwrap().restored;
-    assert_eq!(restored.log, [], "a vote floor would allow a second vote");
+    assert_eq!(
+        restored.log,
+        [LogRecord::Vote(subject)],
+        "a vote floor would allow a second vote"
+    );
 }
 
 #[test]

@@ -50,6 +50,11 @@ fn write_log() -> (MemoryDisk, Vec<LogRecord>, Vec<u8>, Vec<u8>) {
     (disk, records, files.swap_remove(1), files.swap_remove(1))
 }
 
+/// Replaces the file with one whose two copies are `bytes`.
+fn write_copies(disk: &MemoryDisk, bytes: &[u8]) {
+    write_file(disk, NAME, &bytes.repeat(2));
+}
+
 #[test]
 fn only_an_initialized_directory_has_a_vote_floor() {
     assert_eq!(
@@ -72,7 +77,7 @@ fn an_unsynced_record_cut_at_every_byte_is_trimmed() {
             if torn[before.len()..].starts_with(&after[before.len()..]) {
                 continue;
             }
-            write_file(&disk, NAME, &torn);
+            write_copies(&disk, &torn);
             let mut opened = open_disk(&disk, Options::default()).unwrap();
             assert_eq!(opened.restored.log, records[..3], "length {length}");
             opened.vote_log.append(&records[3]).unwrap();
@@ -87,6 +92,8 @@ fn synced_records_cut_at_every_byte_are_lost_state() {
     let (disk, _, _, after) = write_log();
     for length in 0..after.len() {
         write_file(&disk, NAME, &after[..length]);
+        assert!(!has_vote_floor(&restore_log(&disk)), "length {length}");
+        write_copies(&disk, &after[..length]);
         assert!(!has_vote_floor(&restore_log(&disk)), "length {length}");
     }
 }
@@ -116,10 +123,10 @@ fn torn_watermark_hides_no_damage_and_turns_no_torn_tail_into_damage() {
         let mut torn = [&after[..split], &before[split..WATERMARK.end]].concat();
         torn.extend(&after[WATERMARK.end..]);
         torn.extend([0xff; 64]);
-        write_file(&disk, NAME, &torn);
+        write_copies(&disk, &torn);
         assert_eq!(restore_log(&disk), records, "split {split}");
         torn[before.len() - 1] ^= 1;
-        write_file(&disk, NAME, &torn);
+        write_copies(&disk, &torn);
         assert!(!has_vote_floor(&restore_log(&disk)), "split {split}");
     }
 }
@@ -150,7 +157,7 @@ fn lost_state_survives_a_power_cut_at_every_step_of_the_next_start() {
 
 #[test]
 fn pruning_bounds_the_file_with_or_without_explicit_compaction() {
-    for (is_compacted, max_bytes) in [(true, 8 << 10), (false, 17 << 10)] {
+    for is_compacted in [true, false] {
         let disk = create_disk();
         let options = Options {
             vote_log_bytes: 8 << 10,
@@ -165,10 +172,10 @@ fn pruning_bounds_the_file_with_or_without_explicit_compaction() {
             let sync_count = disk.get_sync_count();
             vote_log.sync().unwrap();
             if is_compacted {
-                assert_eq!(disk.get_sync_count(), sync_count + 2);
+                assert_eq!(disk.get_sync_count(), sync_count + 1);
                 vote_log.compact().unwrap();
             }
-            assert!(read_file(&disk, NAME).len() <= max_bytes);
+            assert!(read_file(&disk, NAME).len() <= 8 << 10);
         }
         let expected = [
             &[INITIAL_FLOOR][..],
@@ -242,12 +249,87 @@ fn a_deleted_vote_log_is_lost_state_and_keeps_the_blocks() {
     assert_eq!(opened.reader.get_height().0, 2);
 }
 
+/// Its 8 KiB keep the loops below short.
+fn create_small_log_options() -> Options {
+    Options {
+        vote_log_bytes: 0,
+        ..Options::default()
+    }
+}
+
+/// Returns the file as a power cut leaves it just after the last vote has left, and its records.
+fn write_log_until_power_cut() -> (Vec<u8>, Vec<LogRecord>) {
+    let disk = create_disk();
+    let mut vote_log = open_disk(&disk, create_small_log_options())
+        .unwrap()
+        .vote_log;
+    let records = create_view_records(1);
+    records
+        .iter()
+        .for_each(|record| vote_log.append(record).unwrap());
+    vote_log.sync().unwrap();
+    (
+        read_file(&disk.take_durable_snapshot(), NAME),
+        [&[INITIAL_FLOOR][..], &records].concat(),
+    )
+}
+
+fn restore_file(bytes: &[u8]) -> Vec<LogRecord> {
+    let disk = create_disk();
+    write_file(&disk, NAME, bytes);
+    open_disk(&disk, create_small_log_options())
+        .unwrap()
+        .restored
+        .log
+}
+
 #[test]
-fn damage_to_the_last_vote_in_a_power_cut_is_lost_state() {
-    let (disk, _, _, after) = write_log();
-    let disk = disk.take_durable_snapshot();
-    assert!(disk.flip_bit(NAME, after.len() as u64 * 8 - 1));
-    assert!(!has_vote_floor(&restore_log(&disk)));
+fn flipped_bit_in_the_last_group_before_a_power_cut_loses_no_vote() {
+    let (bytes, records) = write_log_until_power_cut();
+    let group_start = WATERMARK.end + 13 + encode(&INITIAL_FLOOR).len();
+    for copy_start in [0, bytes.len() / 2] {
+        for offset in copy_start + group_start..copy_start + bytes.len() / 2 {
+            let mut damaged = bytes.clone();
+            damaged[offset] ^= 1 << (offset % 8);
+            assert_eq!(restore_file(&damaged), records, "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn no_overwritten_range_and_no_truncation_after_a_power_cut_hides_a_vote() {
+    let (bytes, records) = write_log_until_power_cut();
+    let is_safe = |log: Vec<LogRecord>| log == records || !has_vote_floor(&log);
+    for start in (0..bytes.len()).step_by(37) {
+        assert!(is_safe(restore_file(&bytes[..start])), "length {start}");
+        for end in (start..=bytes.len()).rev().step_by(211) {
+            for value in [0, 0xff] {
+                let mut damaged = bytes.clone();
+                damaged[start..end].fill(value);
+                assert!(is_safe(restore_file(&damaged)), "{start}..{end} = {value}");
+            }
+        }
+    }
+}
+
+#[test]
+fn power_cut_at_any_step_keeps_each_synced_vote_and_the_floor_while_the_file_grows() {
+    let records = Vec::from_iter((1..=20).flat_map(create_view_records));
+    for (skipped_count, seed) in (0..140).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let disk = create_disk();
+        let mut vote_log = open_disk(&disk, create_small_log_options())
+            .unwrap()
+            .vote_log;
+        disk.fail_operation(skipped_count, DiskFault::PowerCut);
+        let synced_groups = records.chunks(3).take_while(|group| {
+            group.iter().all(|record| vote_log.append(record).is_ok()) && vote_log.sync().is_ok()
+        });
+        let synced_count = 3 * synced_groups.count();
+        disk.lose_power(seed);
+        let log = restore_log(&disk);
+        assert_eq!(log[0], INITIAL_FLOOR, "step {skipped_count}, seed {seed}");
+        assert!(log[1..].starts_with(&records[..synced_count]) && records.starts_with(&log[1..]));
+    }
 }
 
 #[test]
