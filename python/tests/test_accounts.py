@@ -1,11 +1,20 @@
-"""Addresses and amounts."""
+"""Addresses, amounts and key files."""
 
 import json
 from pathlib import Path
 
 import pytest
 
-from morrow_client import FormatError, Network, Receipt, format_address, parse_address
+from morrow_client import (
+    FormatError,
+    MorrowError,
+    Network,
+    Receipt,
+    SigningKey,
+    format_address,
+    generate_transfer_id,
+    parse_address,
+)
 
 ADDRESS = "morrow1qqqsyqcyq5rqwzqfpg9scrgwpugpzysnzs23v9ccrydpk8qarc0syd7083"
 FIXTURES = Path(__file__).parents[2] / "crates/morrow-payments/tests/fixtures/version-5"
@@ -30,3 +39,27 @@ def test_large_amount_is_read_as_a_number_and_survives_a_parser_with_doubles() -
         copy["transfer"]["amount"] = text
         with pytest.raises(FormatError, match="amount"):
             Receipt.parse(network, json.dumps(copy))
+
+
+@pytest.mark.parametrize("is_old", [True, False])
+def test_cutover_gives_each_id_to_one_key(tmp_path: Path, is_old: bool) -> None:
+    network, path = Network.load(FIXTURES / "genesis.json"), tmp_path / "bank.key"
+    cutover_ms = 1000 + network.parameters.transfer_lifetime_ms
+    link = {"public_key": "ab" * 32, "cutover_ms": cutover_ms}
+    rotation = {
+        "predecessors": [] if is_old else [{**link, "key_file": "a", "state_file": "b"}],
+        "successor": link if is_old else None,
+    }
+    fields = {"format_version": 2, "rotation": rotation}
+    path.touch(0o600)
+    path.write_text(json.dumps(json.loads((FIXTURES / "bank.key").read_text()) | fields))
+
+    def sign_at(created_ms: int) -> None:
+        transfer_id = generate_transfer_id(created_ms)
+        SigningKey.load(path).sign_transfer(
+            network, receiver=bytes(32), amount=1, currency="EUR", transfer_id=transfer_id
+        )
+
+    sign_at(999 if is_old else 1000)
+    with pytest.raises(MorrowError, match="cutover"):
+        sign_at(1000 if is_old else 999)

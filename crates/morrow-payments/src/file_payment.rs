@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
+use tokio::time::Instant;
 
 use crate::decision::{Decision, record_attempt};
 use crate::file_rule::FileRule;
@@ -101,11 +102,14 @@ impl<'a> FilePayment<'a> {
         chunks: Vec<Arc<[Order]>>,
         created: Timestamp,
     ) -> Result<Self> {
-        let state_file = payer.get_state_file();
+        let (state_file, started_at) = (payer.get_state_file(), Instant::now());
         let (mut checked, mut row_tags) = (Vec::new(), HashSet::new());
         row_tags.reserve(chunks.iter().map(|orders| orders.len()).sum());
         for orders in chunks {
-            let (mut statuses, tags) = payer.run_check(orders.clone()).await?.into_check_results();
+            let (mut statuses, tags) = payer
+                .run_check(orders.clone(), started_at)
+                .await?
+                .into_check_results();
             if statuses.iter().all(Option::is_none) {
                 statuses = Vec::new();
             }

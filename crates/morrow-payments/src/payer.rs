@@ -5,20 +5,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use morrow_client::{Client, Lookup, ReceiptVerifier, get_unix_ms};
 use morrow_types::{Height, LogHeader, Receipt};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::decision::find_state;
 use crate::file_payment::SharedFileGuard;
-use crate::log::{LogReader, MAX_FRESHNESS_WAIT, Progress, find_first_height};
-use crate::run::{Pass, PaymentRun};
+use crate::log::{LogReader, Progress, find_first_height};
+use crate::run::{Pass, PaymentRun, PredecessorLog};
 use crate::submissions::Submissions;
 use crate::{
-    Conflict, Order, Payment, PaymentPolicy, PaymentStatus, Reference, ReferenceState, Refusal,
-    Settlement, StateFile, Timestamp, UnreadyCause,
+    Conflict, Order, Payment, PaymentPolicy, PaymentStatus, Predecessor, Reference, ReferenceState,
+    Refusal, Settlement, StateFile, Timestamp, UnreadyCause,
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
@@ -50,6 +49,8 @@ pub enum StoredReceipts {
 /// Pays for one key. Any number of tasks can share it, also for the same reference.
 pub struct Payer {
     log: LogReader,
+    predecessors: Vec<PredecessorLog>,
+    timeout: Option<Duration>,
     submissions: Submissions,
     policy: Arc<PaymentPolicy>,
     stores_receipts: bool,
@@ -72,6 +73,8 @@ impl Payer {
             stores_receipts: config.stored_receipts != StoredReceipts::None,
             submissions: Submissions::default(),
             policy: Arc::default(),
+            predecessors: Vec::new(),
+            timeout: config.timeout,
             catch_up: OnceCell::new(),
             stall_ms: AtomicU64::new(0),
             paid_height: AtomicU64::new(0),
@@ -84,6 +87,22 @@ impl Payer {
                 config.stored_receipts == StoredReceipts::All,
             ),
         }
+    }
+
+    /// Makes the references of an earlier key count as paid. Its own predecessors must be added too.
+    pub fn add_predecessor(
+        &mut self,
+        Predecessor {
+            state_file,
+            cutover,
+        }: Predecessor,
+    ) {
+        assert_eq!(
+            state_file.get_network().id,
+            self.log.client.get_network().id
+        );
+        let log = LogReader::new(self.log.client.clone(), state_file, self.timeout, false);
+        self.predecessors.push(PredecessorLog { log, cutover });
     }
 
     /// Replaces the default limits on new payments.
@@ -121,21 +140,26 @@ impl Payer {
     /// the remaining orders of this and of later calls have an unknown result. An order with an unknown
     /// result is unchecked.
     pub async fn check_orders(&self, orders: Arc<[Order]>) -> Result<Vec<Option<PaymentStatus>>> {
-        Ok(self.run_check(orders).await?.statuses)
+        let started_at = self.log.timeout_started_at.unwrap_or_else(Instant::now);
+        Ok(self.run_check(orders, started_at).await?.statuses)
     }
 
     pub(crate) fn create_run(&self, orders: Arc<[Order]>) -> PaymentRun<'_> {
-        PaymentRun::new(
-            &self.log,
-            &self.submissions,
-            &self.policy,
-            orders,
-            self.stores_receipts,
-        )
+        let mut run = PaymentRun::new(&self.log, &self.submissions, orders);
+        run.predecessors = &self.predecessors;
+        run.policy = Some(self.policy.clone());
+        run.stores_receipts = self.stores_receipts;
+        run
     }
 
-    pub(crate) async fn run_check(&self, orders: Arc<[Order]>) -> Result<PaymentRun<'_>> {
+    /// The timeout of the wait for the predecessors starts at `started_at`.
+    pub(crate) async fn run_check(
+        &self,
+        orders: Arc<[Order]>,
+        started_at: Instant,
+    ) -> Result<PaymentRun<'_>> {
         let mut run = self.create_run(orders);
+        run.check_predecessors(started_at).await?;
         if self.catch_up.get() != Some(&Ok(())) {
             run.decide_orders(Pass::Offline).await?;
         }
@@ -196,29 +220,16 @@ impl Payer {
     /// Returns the state of `reference`. Unless it is paid, no receipt of it existed at the time of
     /// this call. Fails if the validators cannot show that in time.
     pub async fn look_up_reference(&self, reference: Reference) -> Result<ReferenceState> {
-        let read_state = || {
-            let reference = reference.clone();
-            (self.log.state_file).execute(move |tables| find_state(tables, &reference))
-        };
-        if let Some(state @ ReferenceState::Paid(_)) = read_state().await? {
-            let check = timeout(MAX_FRESHNESS_WAIT, self.log.check_recorded_payments());
-            check.await.with_context(|| {
-                format!("no validator confirms the recorded payment of reference {reference}")
-            })??;
-            return Ok(state);
-        }
-        let freshness = self.log.wait_until_fresh().await;
-        let state = match read_state().await? {
-            Some(state @ ReferenceState::Paid(_)) => Ok(state),
-            state => freshness
-                .and(state.context("its attempt is in skipped blocks; run `morrow reconcile`")),
-        };
-        state.with_context(|| format!("reference {reference} may or may not be paid"))
+        crate::lookup::look_up_reference(&self.log, self.iter_logs(), &reference).await
     }
 
     /// Returns the receipt of `settlement`, from the record or else from the validators.
     pub async fn fetch_receipt(&self, settlement: Settlement) -> Result<Receipt> {
-        let state_file = &self.log.state_file;
+        let is_sender = |it: &&StateFile| it.get_sender() == settlement.sender;
+        let state_file = self
+            .iter_state_files()
+            .find(is_sender)
+            .unwrap_or(&self.log.state_file);
         let receipt = match state_file
             .execute(move |it| it.get_receipt(settlement))
             .await?
@@ -253,9 +264,21 @@ impl Payer {
     /// Keeps the record current from now on, and returns the next failure to do so. A service calls
     /// this in a loop, so that no payment has to wait for the log.
     pub async fn follow_log(&self) -> Result<Infallible> {
-        let mut progress = self.log.watch_progress();
-        let progress = progress.wait_for(|it| it.failure.is_some()).await?;
-        Err(progress.describe_failure())
+        let mut failures = Vec::new();
+        for log in self.iter_logs() {
+            let mut progress = log.watch_progress();
+            failures.push(Box::pin(async move {
+                let progress = progress.wait_for(|it| it.failure.is_some()).await?;
+                Err(progress.describe_failure())
+            }));
+        }
+        match futures::future::select_all(failures).await {
+            (result, 0, _) => result,
+            (Err(error), index, _) => {
+                let predecessor = self.predecessors[index - 1].log.state_file.get_sender();
+                Err(error.context(format!("for the predecessor {predecessor}")))
+            }
+        }
     }
 
     /// Returns the log's latest header, if it arrived recently and the record can pay after it.
@@ -268,14 +291,22 @@ impl Payer {
 
     /// Returns `None` if a new payment would be sent at once.
     pub fn find_unready_cause(&self) -> Option<UnreadyCause> {
-        // A failing state file also stops the reading of blocks, so it comes before their age.
-        let is_blocked = self.log.watch_progress().borrow().needs_user();
-        (is_blocked.then_some(UnreadyCause::Blocked))
-            .or(self.log.state_file.find_unready_cause())
-            .or(self
-                .get_followed_header()
-                .is_none()
-                .then_some(UnreadyCause::NoRecentBlock))
+        if self.log.state_file.is_retired() {
+            Some(UnreadyCause::KeyRetired)
+        } else if (self.iter_logs()).any(|log| log.watch_progress().borrow().needs_user()) {
+            Some(UnreadyCause::Blocked)
+        } else if let Some(cause) =
+            (self.iter_state_files()).find_map(StateFile::find_unready_cause)
+        {
+            // This also stops the reading of blocks, so it comes before their age.
+            Some(cause)
+        } else if self.get_followed_header().is_none() {
+            Some(UnreadyCause::NoRecentBlock)
+        } else if !self.predecessors.iter().all(PredecessorLog::is_complete) {
+            Some(UnreadyCause::BeforeCutover)
+        } else {
+            None
+        }
     }
 
     /// Reads the log up to the latest block. Without [`Self::start_shared_timeout`], only a stall
@@ -328,14 +359,16 @@ impl Payer {
     }
 
     pub(crate) fn iter_state_files(&self) -> impl Iterator<Item = &StateFile> {
-        std::iter::once(&self.log.state_file)
+        self.iter_logs().map(|log| &log.state_file)
+    }
+
+    /// The key's own comes first.
+    fn iter_logs(&self) -> impl Iterator<Item = &LogReader> {
+        std::iter::once(&self.log).chain(self.predecessors.iter().map(|it| &it.log))
     }
 
     /// Waits for a block from `time` on, and returns the time of the latest one that has been read.
     pub(crate) async fn wait_for_block_time(&self, time: Timestamp) -> Timestamp {
-        let get_time = |progress: &Progress| {
-            Timestamp(progress.head.map_or(0, |head| head.header.timestamp_ms))
-        };
         // A time that is in the future by the local clock too is more likely a mistake than an outage.
         let max_wait = if time.0 > get_unix_ms() {
             self.get_max_block_gap()
@@ -344,9 +377,9 @@ impl Payer {
         };
         let wait = self
             .log
-            .wait_for_progress(|progress| get_time(progress) >= time);
+            .wait_for_progress(|progress| progress.get_block_time() >= time);
         drop(timeout(max_wait, wait).await);
-        get_time(&self.log.watch_progress().borrow())
+        self.log.watch_progress().borrow().get_block_time()
     }
 
     fn raise_paid_height(&self, run: &PaymentRun) {
@@ -367,14 +400,12 @@ impl Payer {
         verifier.verify(receipt).is_ok()
     }
 
-    async fn request_receipt(&self, Settlement { id, height, .. }: Settlement) -> Result<Receipt> {
+    async fn request_receipt(&self, settlement: Settlement) -> Result<Receipt> {
+        let Settlement {
+            sender, id, height, ..
+        } = settlement;
         let _permit = self.fetch_permits.acquire().await?;
-        match self
-            .log
-            .client
-            .get_receipt(self.log.state_file.get_sender(), id)
-            .await?
-        {
+        match self.log.client.get_receipt(sender, id).await? {
             Lookup::Found(receipt) => Ok(receipt),
             _ => bail!(
                 "the reference is paid, but no validator provides the receipt of id {id} at height {height}; `morrow archive receipt` builds it from an archive"

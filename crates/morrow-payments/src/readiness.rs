@@ -9,6 +9,8 @@ pub enum UnreadyCause {
     TransactionFailed,
     TransactionStalled,
     NoRecentBlock,
+    KeyRetired,
+    BeforeCutover,
 }
 
 impl UnreadyCause {
@@ -22,6 +24,10 @@ impl UnreadyCause {
             }
             Self::TransactionStalled => {
                 "a transaction of the state file is taking long, as on a slow disk"
+            }
+            Self::KeyRetired => "the key has been replaced by its successor",
+            Self::BeforeCutover => {
+                "the state file of a predecessor key has not reached its cutover"
             }
             Self::NoRecentBlock => {
                 "the state file has no recent block: it is catching up, or no listed validator sends blocks"

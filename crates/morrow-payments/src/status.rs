@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use morrow_client::UnknownCause;
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, PublicKey};
 use morrow_types::TransferId;
 use serde::Serialize;
 
@@ -217,6 +217,19 @@ pub enum UnknownResult {
         created: Timestamp,
         latest: Timestamp,
     },
+    #[error(
+        "the key has been replaced at {0}, so only its successor can pay a reference or show that it is unpaid"
+    )]
+    KeyRetired(Timestamp),
+    #[error("the predecessor {predecessor} pays until {cutover}, and this key only from then on")]
+    BeforeCutover {
+        predecessor: PublicKey,
+        cutover: Timestamp,
+    },
+    #[error(
+        "the predecessor {0} has an attempt with an unknown result. Resolve it with `morrow reconcile` for that key"
+    )]
+    PredecessorAttempt(PublicKey),
 }
 
 impl UnknownResult {
@@ -226,10 +239,13 @@ impl UnknownResult {
             Self::Submission(_)
             | Self::TooManyAttempts(_)
             | Self::LogUnavailable(_)
+            | Self::BeforeCutover { .. }
             | Self::ConflictingAttempt(_) => Some(NextAction::Retry),
             Self::Blocked(_)
             | Self::SkippedAttempt { .. }
             | Self::EarlyId(_)
+            | Self::KeyRetired(_)
+            | Self::PredecessorAttempt(_)
             | Self::FileAfterLatestBlock { .. } => None,
         }
     }

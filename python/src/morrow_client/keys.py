@@ -21,6 +21,8 @@ class SigningKey:
         """`seed` is the 32-byte secret of RFC 8032."""
         self._seed = check_bytes("seed", seed, 32)
         self.public_key = _ed25519.derive_public_key(seed)
+        # The last valid times of the ids that this key signs, and no predecessor or successor.
+        self._id_end_times_ms = range(2**64)
 
     @classmethod
     def generate(cls) -> Self:
@@ -33,10 +35,13 @@ class SigningKey:
         mode = stat.S_IMODE(Path(path).stat().st_mode)
         if os.name == "posix" and mode & 0o077:
             raise MorrowError(f"{path} holds a secret but has mode {mode:o}; run `chmod 600` on it")
-        record = Record.parse("key file", read_text_file(path), "public_key secret_key")
+        record = Record.parse("key file", read_text_file(path), "public_key secret_key", "rotation")
         key = cls(record.get_bytes("secret_key", 32))
         if key.public_key != record.get_bytes("public_key", 32):
             raise FormatError(f"public_key does not match secret_key in {path}")
+        if record.has_field("rotation"):
+            rotation = record.get_record("rotation", "predecessors", "successor")
+            key._id_end_times_ms = _read_cutovers(rotation)
         return key
 
     def sign_transfer(
@@ -56,4 +61,17 @@ class SigningKey:
             transfer_id = generate_transfer_id(max(network.verified_time.timestamp_ms, now_ms))
         currency = normalize_currency(currency)
         fields = TransferFields(transfer_id, self.public_key, receiver, amount, currency, memo)
+        last_ms = fields.created_ms + network.parameters.transfer_lifetime_ms
+        if last_ms not in self._id_end_times_ms:
+            raise MorrowError(f"id {transfer_id} expires on the other side of the key's cutover")
         return Transfer(fields, _ed25519.sign_message(self._seed, fields.get_signed_bytes(network)))
+
+
+def _read_cutovers(rotation: Record) -> range:
+    """Returns the times from the predecessors' last cutover up to the key's own."""
+    links = rotation.get_records("predecessors", "public_key cutover_ms key_file state_file")
+    start_ms = max((link.get_integer("cutover_ms", 64) for link in links), default=0)
+    if not rotation.has_field("successor"):
+        return range(start_ms, 2**64)
+    successor = rotation.get_record("successor", "public_key cutover_ms")
+    return range(start_ms, successor.get_integer("cutover_ms", 64))

@@ -24,7 +24,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::StateFile;
+use crate::{StateFile, Timestamp};
 
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
 pub const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
@@ -280,6 +280,11 @@ impl LogReader {
 }
 
 impl Progress {
+    /// Returns the time of `head`, or the Unix epoch without one.
+    pub fn get_block_time(&self) -> Timestamp {
+        Timestamp(self.head.map_or(0, |head| head.header.timestamp_ms))
+    }
+
     pub fn needs_user(&self) -> bool {
         self.failure.as_ref().is_some_and(|it| it.needs_user)
     }

@@ -1,6 +1,7 @@
 //! One call that pays orders: it consults the state file, records each attempt, and then sends it.
 
 mod pass;
+mod predecessors;
 mod sending;
 
 use std::collections::HashMap;
@@ -11,6 +12,7 @@ use anyhow::Result;
 use morrow_types::Receipt;
 pub use pass::Pass;
 use pass::PassInput;
+pub use predecessors::PredecessorLog;
 use tokio::time::Instant;
 
 use crate::decision::{Attempt, Decision};
@@ -28,9 +30,11 @@ const OUTCOME_GRACE: Duration = Duration::from_secs(1);
 pub struct PaymentRun<'a> {
     log: &'a LogReader,
     submissions: &'a Submissions,
-    policy: &'a Arc<PaymentPolicy>,
     orders: Arc<[Order]>,
-    stores_receipts: bool,
+    pub predecessors: &'a [PredecessorLog],
+    /// `None` while a predecessor is consulted.
+    pub policy: Option<Arc<PaymentPolicy>>,
+    pub stores_receipts: bool,
     /// By the index of the order. An order without a status is still open.
     pub statuses: Vec<Option<PaymentStatus>>,
     /// By the index of the order. It is empty unless the caller asks for receipts.
@@ -47,20 +51,15 @@ pub struct PaymentRun<'a> {
 }
 
 impl<'a> PaymentRun<'a> {
-    pub fn new(
-        log: &'a LogReader,
-        submissions: &'a Submissions,
-        policy: &'a Arc<PaymentPolicy>,
-        orders: Arc<[Order]>,
-        stores_receipts: bool,
-    ) -> Self {
+    pub fn new(log: &'a LogReader, submissions: &'a Submissions, orders: Arc<[Order]>) -> Self {
         Self {
             log,
             submissions,
-            policy,
+            predecessors: &[],
+            policy: None,
             statuses: vec![None; orders.len()],
             orders,
-            stores_receipts,
+            stores_receipts: false,
             receipts: Vec::new(),
             file_guard: None,
             attempts: HashMap::new(),
@@ -72,6 +71,10 @@ impl<'a> PaymentRun<'a> {
 
     /// Gives every order a status, at the latest shortly after the timeout, counted from `started_at`.
     pub async fn pay_orders(&mut self, started_at: Instant) -> Result<()> {
+        if !self.predecessors.is_empty() {
+            // The future is large, and most keys do not need it.
+            Box::pin(self.check_predecessors(started_at)).await?;
+        }
         for _ in 0..MAX_ATTEMPT_COUNT {
             if !self.wait_for_slot(started_at).await? {
                 return Ok(());

@@ -8,7 +8,7 @@ use morrow_types::Receipt;
 use crate::decision::{Decision, decide_order, record_attempt};
 use crate::file_payment::SharedFileGuard;
 use crate::state_file::Tables;
-use crate::{Order, PaymentPolicy, StateFile, UnknownResult};
+use crate::{Order, PaymentPolicy, StateFile, Timestamp, UnknownResult};
 
 /// What a pass over the open orders may conclude.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,7 +27,8 @@ pub struct PassInput {
     /// Those of the orders to decide.
     pub indexes: Vec<usize>,
     pub returns_receipts: bool,
-    pub policy: Arc<PaymentPolicy>,
+    /// `None` for the state file of a predecessor, which is only consulted.
+    pub policy: Option<Arc<PaymentPolicy>>,
     pub file_guard: Option<SharedFileGuard>,
 }
 
@@ -36,7 +37,7 @@ pub struct PassInput {
 pub struct PassOutput {
     pub decisions: Vec<(usize, Decision)>,
     pub receipts: Vec<(usize, Receipt)>,
-    /// Why [`Pass::Send`] has recorded no attempt. No order may be sent then.
+    /// Why no order may be sent. No attempt has been recorded then.
     pub blocking_cause: Option<UnknownResult>,
 }
 
@@ -74,12 +75,21 @@ fn decide_all(tables: &mut Tables, input: Weak<PassInput>) -> Result<Option<Pass
         let condition = tables.find_blocking_condition()?;
         output.blocking_cause = condition.map(|it| UnknownResult::Blocked(it.to_string()));
     }
+    if input.pass != Pass::Offline
+        && input.policy.is_some()
+        && let Some(cutover) = tables.find_passed_cutover(Timestamp(0))
+    {
+        output.blocking_cause = Some(UnknownResult::KeyRetired(cutover));
+    }
     for &index in &input.indexes {
         if Arc::strong_count(&input) == 1 {
             return Ok(None);
         }
         let order = &input.orders[index];
-        let mut decision = decide_order(tables, order)?.apply_policy(order, &input.policy);
+        let mut decision = decide_order(tables, order)?;
+        if let Some(policy) = &input.policy {
+            decision = decision.apply_policy(order, policy);
+        }
         if input.pass == Pass::Send && output.blocking_cause.is_none() {
             decision = input.record_attempt(tables, order, decision)?;
         }

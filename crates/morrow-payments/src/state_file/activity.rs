@@ -25,6 +25,8 @@ enum Step {
 pub struct Activity {
     step: Step,
     failed_at: Option<Instant>,
+    /// Whether the cursor has reached the key's cutover.
+    pub is_retired: bool,
 }
 
 impl Activity {

@@ -15,6 +15,7 @@ mod migration;
 mod overrides;
 mod read_ahead;
 mod receipts;
+mod retirement;
 mod summary;
 mod suspension;
 mod tables;
@@ -140,6 +141,11 @@ impl StateFile {
     pub async fn has_network(&self) -> Result<bool> {
         self.execute(|tables| Ok(tables.summary.current_network.is_some()))
             .await
+    }
+
+    /// Returns whether the cursor had reached the key's cutover in the latest transaction.
+    pub(crate) fn is_retired(&self) -> bool {
+        self.activity.borrow().is_retired
     }
 
     /// Returns a cause if transactions fail or hang.
@@ -294,7 +300,10 @@ fn run_jobs(
                 let (reply, result) = job(Some(tables));
                 replies.push(reply);
                 result
-            })
+            })?;
+            let is_retired = tables.find_passed_cutover(Timestamp(0)).is_some();
+            activity.send_modify(|activity| activity.is_retired = is_retired);
+            Ok(())
         });
         activity.send_modify(|activity| activity.record_end(result.as_ref().err()));
         replies.extend(jobs.map(|job| job(None).0));

@@ -15,6 +15,7 @@ use super::damage::{UnconfirmedCursor, create_damage_error};
 use super::index::IndexRoot;
 use super::trust::StoredTrust;
 use crate::Timestamp;
+use crate::rotation::Retirement;
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
 /// gateway too.
@@ -50,6 +51,7 @@ pub struct Summary {
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
+    pub(super) retirement: Option<Retirement>,
 }
 
 /// The fields in which a spelling's attempt differs from the entry whose id it shares.
@@ -201,6 +203,7 @@ impl Summary {
             interrupted_payments: BTreeMap::new(),
             competing_attempts: BTreeMap::new(),
             unfinished_rows: RangeMap::new(),
+            retirement: None,
         }
     }
 

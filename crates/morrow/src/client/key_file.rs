@@ -1,18 +1,17 @@
-//! The file that holds an account's signing key.
+//! The file that holds an account's signing key, and its links to earlier and later keys.
 
-use std::path::Path;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_keys::create_secret_file;
 use morrow_node::read_secret_file;
-use morrow_types::{Address, AddressError};
+use morrow_types::{Address, AddressError, Network, TransferId};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
-
-const KEY_FORMAT_VERSION: u32 = 1;
-/// Above the file's length, so that the buffer is never reallocated with the secret in it.
-const KEY_FILE_CAPACITY: usize = 512;
 
 #[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 #[serde(deny_unknown_fields)]
@@ -23,25 +22,142 @@ struct KeyFile {
     /// The RFC 8032 seed.
     #[serde(with = "hex")]
     secret_key: [u8; 32],
+    #[zeroize(skip)]
+    #[serde(default, skip_serializing_if = "Rotation::is_empty")]
+    rotation: Rotation,
 }
 
-/// Creates a file that only its owner can read. Fails if `path` exists.
-pub fn create_key_file(path: &Path, key: &SigningKey) -> Result<()> {
-    let file = KeyFile {
-        format_version: KEY_FORMAT_VERSION,
-        public_key: key.public_key(),
-        secret_key: key.to_seed(),
-    };
-    let mut bytes = Zeroizing::new(Vec::with_capacity(KEY_FILE_CAPACITY));
-    serde_json::to_writer_pretty(&mut *bytes, &file)?;
-    bytes.push(b'\n');
-    create_secret_file(path, &*bytes)
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rotation {
+    pub predecessors: Vec<PredecessorLink>,
+    pub successor: Option<SuccessorLink>,
 }
 
-/// Reads a file from [`create_key_file`].
+/// A relative path starts at the directory of the successor's key file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PredecessorLink {
+    pub public_key: PublicKey,
+    pub cutover_ms: u64,
+    pub key_file: PathBuf,
+    pub state_file: PathBuf,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SuccessorLink {
+    pub public_key: PublicKey,
+    pub cutover_ms: u64,
+}
+
+impl Rotation {
+    /// Lets exactly one key of a rotation sign a user's own `id`, so that a retry cannot pay under both.
+    pub fn check_id(&self, network: &Network, id: TransferId) -> Result<()> {
+        let last_ms = *network.get_id_range(id.get_created_ms()).end();
+        if let Some(link) = self.successor.filter(|link| last_ms >= link.cutover_ms) {
+            bail!(
+                "id {id} is still valid when the key has been replaced, so only its successor {} signs it",
+                link.public_key
+            );
+        }
+        if let Some(link) = self
+            .predecessors
+            .iter()
+            .find(|link| last_ms < link.cutover_ms)
+        {
+            bail!(
+                "id {id} expires before the cutover, so only the predecessor {} signs it",
+                link.public_key
+            );
+        }
+        Ok(())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.predecessors.is_empty() && self.successor.is_none()
+    }
+
+    /// Releases up to 0.4.0 refuse version 2, and so cannot pay past a cutover.
+    fn get_format_version(&self) -> u32 {
+        if self.is_empty() { 1 } else { 2 }
+    }
+}
+
+/// The contents of the key file at `path`.
+pub struct AccountKey {
+    pub path: PathBuf,
+    pub signing_key: SigningKey,
+    pub rotation: Rotation,
+}
+
+impl AccountKey {
+    pub fn new(path: PathBuf, signing_key: SigningKey) -> Self {
+        Self {
+            path,
+            signing_key,
+            rotation: Rotation::default(),
+        }
+    }
+
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let (signing_key, rotation) =
+            parse_key_file(&read_secret_file(path)?).with_context(|| {
+                format!("{} is not a key file from `morrow keygen`", path.display())
+            })?;
+        Ok(Self {
+            path: path.into(),
+            signing_key,
+            rotation,
+        })
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        self.signing_key.public_key()
+    }
+
+    /// Creates a file that only its owner can read. Fails if it exists.
+    pub fn create_file(&self) -> Result<()> {
+        create_secret_file(&self.path, &*self.encode_file()?)
+    }
+
+    /// Atomically replaces the file, or the one that it links to, and keeps its owner.
+    pub fn replace_file(&self) -> Result<()> {
+        let replace = || {
+            let path = self.path.canonicalize()?;
+            let (metadata, directory) = (path.metadata()?, path.with_file_name(""));
+            let mut file = tempfile::Builder::new()
+                .permissions(metadata.permissions())
+                .tempfile_in(&directory)?;
+            fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
+            file.write_all(&self.encode_file()?)?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+            anyhow::Ok(File::open(directory)?.sync_all()?)
+        };
+        replace().with_context(|| format!("cannot update {}", self.path.display()))
+    }
+
+    fn encode_file(&self) -> Result<Zeroizing<Vec<u8>>> {
+        let mut file = KeyFile {
+            format_version: self.rotation.get_format_version(),
+            public_key: self.get_public_key(),
+            secret_key: [0; 32],
+            rotation: self.rotation.clone(),
+        };
+        // The buffer must never be reallocated with the secret in it.
+        let length = serde_json::to_vec_pretty(&file)?.len() + 1;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(length));
+        file.secret_key = self.signing_key.to_seed();
+        serde_json::to_writer_pretty(&mut *bytes, &file)?;
+        bytes.push(b'\n');
+        Ok(bytes)
+    }
+}
+
+/// Reads a key that signs something other than payments.
 pub fn read_key_file(path: &Path) -> Result<SigningKey> {
-    parse_key_file(&read_secret_file(path)?)
-        .with_context(|| format!("{} is not a key file from `morrow keygen`", path.display()))
+    Ok(AccountKey::read_file(path)?.signing_key)
 }
 
 /// Parses a flag's public key, also in the form that `morrow keygen` prints.
@@ -49,7 +165,7 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, AddressError> {
     text.parse().map(|Address(key)| key)
 }
 
-fn parse_key_file(bytes: &[u8]) -> Result<SigningKey> {
+fn parse_key_file(bytes: &[u8]) -> Result<(SigningKey, Rotation)> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     // The parser's own message can quote the secret.
     let file: KeyFile = serde_json::from_slice(bytes).map_err(|error| {
@@ -59,15 +175,15 @@ fn parse_key_file(bytes: &[u8]) -> Result<SigningKey> {
             error.column()
         )
     })?;
-    let version = file.format_version;
+    let (version, expected) = (file.format_version, file.rotation.get_format_version());
     ensure!(
-        version == KEY_FORMAT_VERSION,
-        "format_version is {version}, expected {KEY_FORMAT_VERSION}"
+        version == expected,
+        "format_version is {version}, expected {expected}"
     );
     let key = SigningKey::from_seed(file.secret_key);
     ensure!(
         key.public_key() == file.public_key,
         "public_key does not match secret_key"
     );
-    Ok(key)
+    Ok((key, file.rotation.clone()))
 }

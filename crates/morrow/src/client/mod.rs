@@ -7,6 +7,7 @@ pub mod currency_amount;
 pub mod key_file;
 pub mod policy;
 pub mod result;
+pub mod rotation;
 pub mod table;
 
 use anyhow::Context;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_gateway::{Credentials, Limits, Server, Settings, Token, load_tls_server};
-use morrow_payments::{Payer, PayerConfig, StoredReceipts};
+use morrow_payments::{PayerConfig, StoredReceipts};
 use morrow_service::dependencies::{Unavailable, retry_while_unavailable};
 use morrow_service::logging::{run_with_log_queue, schedule_exit};
 use morrow_service::read_secret_file;
@@ -16,7 +16,7 @@ use morrow_service::sockets::bind_listener;
 use morrow_types::MemberId;
 use tokio::runtime::Handle;
 
-use crate::client::account::AccountArguments;
+use crate::client::account::{AccountArguments, apply_cutover};
 use crate::client::connection::{ConnectionArguments, NoNodeAnswers};
 use crate::client::policy::PolicyArguments;
 use crate::client::run_async;
@@ -27,7 +27,7 @@ const MAX_THREAD_COUNT: usize = 8;
 /// Serve payments over HTTP and JSON, and pay each reference once
 ///
 /// /openapi.json describes the API. SIGTERM or SIGINT stops it cleanly. SIGHUP reloads the tokens,
-/// the allowed receivers, the node list and all certificates.
+/// the key's cutover, the allowed receivers, the node list and all certificates.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -84,16 +84,17 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             result => result,
         };
         let client = retry_while_unavailable(connect).await?;
-        let state_file = arguments
+        let files = arguments
             .account
-            .open_state_file(&key, &arguments.connection)
+            .open_payer_files(&key, &arguments.connection)
             .await?;
-        state_file
+        files
+            .state_file
             .set_receipt_storage(!arguments.no_stored_receipts)
             .await?;
-        Ok((credentials, client, state_file))
+        Ok((credentials, client, files))
     };
-    let ((credentials, client, state_file), mut stop_signal) =
+    let ((credentials, client, files), mut stop_signal) =
         run_interruptible_start(0, load_files).await?;
     let network = *client.get_network();
     let limits = Limits {
@@ -107,14 +108,11 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             StoredReceipts::All
         },
     };
-    let create_settings = move |client: Client, credentials, policy| {
-        let mut payer = Payer::new(client.clone(), state_file.clone(), config);
-        payer.set_policy(policy);
-        Settings {
-            payer,
-            client,
-            credentials,
-        }
+    let state_file = files.state_file.clone();
+    let create_settings = move |client: Client, credentials, policy| Settings {
+        payer: files.create_payer(client.clone(), config, policy),
+        client,
+        credentials,
     };
     let policy = arguments.policy.load_policy()?;
     let server = Server::new(create_settings(client, credentials, policy), limits)?;
@@ -126,6 +124,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
 
     let load_settings = move |previous_client: Client, node_error: &mut Option<anyhow::Error>| {
+        Handle::current().block_on(apply_cutover(&arguments.account.read_key()?, &state_file))?;
         let credentials = arguments.load_credentials()?;
         let client = match Handle::current().block_on(arguments.connect_client()) {
             // An outage of the nodes must not keep a withdrawn token valid.

@@ -2,20 +2,23 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use morrow_crypto::SigningKey;
-use morrow_payments::StateFile;
-use morrow_types::Address;
+use morrow_payments::{StateFile, Timestamp, yield_to_services};
+use morrow_types::{Address, Genesis};
+use serde_json::json;
 
 use crate::client::account::get_state_path;
-use crate::client::connection::load_network;
-use crate::client::key_file::create_key_file;
-use crate::output::{print_json, print_line};
+use crate::client::key_file::AccountKey;
+use crate::client::rotation::RetiringKey;
+use crate::client::run_async;
+use crate::output::{UsageError, print_json, print_line};
+
+const ROTATION_HEADING: &str = "Replacing a key";
 
 /// Create an account's Ed25519 key and print its address
 ///
-/// It also creates FILE.state, in which `morrow submit` records the references that the key has
-/// paid.
+/// It also creates FILE.state, in which `morrow submit` records the references that the key has paid.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key file to create, with mode 0600. An existing file is never overwritten
@@ -28,34 +31,108 @@ pub struct Arguments {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    /// A key that the new one replaces, so that none of its references is paid again. Its file gets
+    /// the cutover. The flag can be repeated
+    #[arg(long, value_name = "FILE", requires_all = ["genesis", "cutover"], help_heading = ROTATION_HEADING)]
+    predecessor: Vec<PathBuf>,
+    /// The state file of each predecessor, in their order [default: PREDECESSOR.state]
+    #[arg(long, value_name = "FILE", requires = "predecessor", help_heading = ROTATION_HEADING)]
+    predecessor_state: Vec<PathBuf>,
+    /// When the new key takes over, such as 2027-01-08T22:00:00Z. It is rounded up by at most a few
+    /// minutes. Every copy of a predecessor must have its updated key file by then
+    #[arg(long, value_name = "TIME", requires = "predecessor", help_heading = ROTATION_HEADING)]
+    cutover: Option<Timestamp>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let key = SigningKey::from_seed(rand::random());
-    let state_path = get_state_path(&arguments.output);
-    ensure!(
-        !arguments.output.exists(),
-        "{} already exists; nothing was changed. Choose another --output for a new key",
-        arguments.output.display()
-    );
-    ensure!(
-        !state_path.exists(),
-        "{} exists and records the payments of an earlier key with this name. Keep it, and choose another --output",
-        state_path.display()
-    );
-    let genesis = arguments.genesis.as_deref().map(load_network).transpose()?;
-    create_key_file(&arguments.output, &key)?;
-    // Nobody has seen the public key yet, and a key file alone would block a second attempt.
-    StateFile::create(&state_path, &key.public_key())
-        .inspect_err(|_| drop(std::fs::remove_file(&arguments.output)))?;
-    if let Some((network, _)) = genesis {
-        StateFile::open(&state_path, &key, &network, true)?;
-    }
-    let address = Address(key.public_key());
-    if arguments.json {
-        return print_json(
-            &serde_json::json!({ "public_key": address.0, "address": address.to_string() }),
+    arguments.check_paths()?;
+    let genesis = arguments
+        .genesis
+        .as_deref()
+        .map(Genesis::load)
+        .transpose()?;
+    let genesis = genesis.as_ref().map(|(genesis, _)| genesis);
+    let key = run_async(1, async {
+        yield_to_services()?;
+        let mut retiring_keys = Vec::new();
+        let result = arguments.create_key(genesis, &mut retiring_keys).await;
+        for retiring_key in retiring_keys {
+            match &result {
+                Ok(key) => retiring_key.record_successor(key.get_public_key()).await?,
+                Err(_) => retiring_key.cancel_cutover().await?,
+            }
+        }
+        result
+    })?;
+    let address = Address(key.get_public_key());
+    let mut result = json!({ "public_key": address.0, "address": address.to_string() });
+    if let Some(cutover_ms) = key
+        .rotation
+        .predecessors
+        .iter()
+        .map(|link| link.cutover_ms)
+        .max()
+    {
+        let cutover = Timestamp(cutover_ms);
+        tracing::info!(
+            "the new key pays from {cutover} on. Before then, give every other copy of a predecessor its updated key file"
         );
+        result["cutover"] = cutover.to_string().into();
     }
-    print_line(address)
+    if arguments.json {
+        print_json(&result)
+    } else {
+        print_line(address)
+    }
+}
+
+impl Arguments {
+    fn check_paths(&self) -> Result<()> {
+        if ![0, self.predecessor.len()].contains(&self.predecessor_state.len()) {
+            bail!(UsageError(
+                "pass --predecessor-state once for each --predecessor".to_owned()
+            ));
+        }
+        let state_path = get_state_path(&self.output);
+        ensure!(
+            !self.output.exists(),
+            "{} already exists; nothing was changed. Choose another --output for a new key",
+            self.output.display()
+        );
+        ensure!(
+            !state_path.exists(),
+            "{} exists and records the payments of an earlier key with this name. Keep it, and choose another --output",
+            state_path.display()
+        );
+        Ok(())
+    }
+
+    /// Adds each predecessor to `retiring_keys` once its cutover is scheduled, also if a later step fails.
+    async fn create_key(
+        &self,
+        genesis: Option<&Genesis>,
+        retiring_keys: &mut Vec<RetiringKey>,
+    ) -> Result<AccountKey> {
+        let mut key = AccountKey::new(self.output.clone(), SigningKey::from_seed(rand::random()));
+        if let Some((genesis, earliest)) = genesis.zip(self.cutover) {
+            for (index, path) in self.predecessor.iter().enumerate() {
+                let state_path = self.predecessor_state.get(index);
+                retiring_keys.push(
+                    RetiringKey::schedule_cutover(path, state_path, genesis, earliest).await?,
+                );
+                key.rotation
+                    .predecessors
+                    .push(retiring_keys[index].create_link(&self.output)?);
+            }
+        }
+        let state_path = get_state_path(&self.output);
+        key.create_file()?;
+        // Nobody has seen the public key yet, and a key file alone would block a second attempt.
+        StateFile::create(&state_path, &key.get_public_key())
+            .inspect_err(|_| drop(std::fs::remove_file(&self.output)))?;
+        if let Some(genesis) = genesis {
+            StateFile::open(&state_path, &key.signing_key, &genesis.to_network(), true)?;
+        }
+        Ok(key)
+    }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use morrow_client::{Client, ClientConfig};
-use morrow_crypto::SigningKey;
 use morrow_payments::{
     NextAction, Order, Origin, Payer, PayerConfig, PaymentStatus, Reference, StoredReceipts,
 };
@@ -19,6 +18,7 @@ use single::TransferArguments;
 
 use crate::client::account::AccountArguments;
 use crate::client::connection::ConnectionArguments;
+use crate::client::key_file::AccountKey;
 use crate::client::policy::PolicyArguments;
 use crate::client::run_async;
 
@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 impl Arguments {
-    async fn submit_file(&self, path: &Path, key: SigningKey) -> Result<()> {
+    async fn submit_file(&self, path: &Path, key: AccountKey) -> Result<()> {
         let file = self
             .file
             .read_orders(path, &self.allow_repeat)
@@ -87,7 +87,7 @@ impl Arguments {
         .await
     }
 
-    async fn submit_one(&self, key: SigningKey) -> Result<()> {
+    async fn submit_one(&self, key: AccountKey) -> Result<()> {
         let (transfer, payment) = (&self.transfer, self.transfer.to_payment()?);
         self.run_with_client(async |client| {
             if let Some(id) = transfer.id {
@@ -140,11 +140,11 @@ impl Arguments {
     async fn run_with_payer(
         &self,
         client: &Client,
-        key: &SigningKey,
+        key: &AccountKey,
         pay: impl AsyncFnOnce(&Payer) -> Result<()>,
     ) -> Result<()> {
         morrow_payments::yield_to_services()?;
-        let state_file = self.account.open_state_file(key, &self.connection).await?;
+        let files = self.account.open_payer_files(key, &self.connection).await?;
         let config = PayerConfig {
             timeout: self.get_timeout(),
             stored_receipts: match self.file.file {
@@ -152,8 +152,7 @@ impl Arguments {
                 None => StoredReceipts::Own,
             },
         };
-        let mut payer = Payer::new(client.clone(), state_file, config);
-        payer.set_policy(self.policy.load_policy()?);
+        let mut payer = files.create_payer(client.clone(), config, self.policy.load_policy()?);
         // A file can take far longer than one timeout on a healthy network.
         if self.file.file.is_none() {
             payer.start_shared_timeout();

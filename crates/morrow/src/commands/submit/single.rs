@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, Outcome};
-use morrow_crypto::{PublicKey, SigningKey};
+use morrow_crypto::PublicKey;
 use morrow_payments::{Order, Payer, Payment, PaymentStatus, Reference, parse_decimal_amount};
 use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Network, Receipt, TransferId};
 use tokio::time::Instant;
 
 use super::{describe_failure, get_status_name};
+use crate::client::key_file::{AccountKey, parse_public_key};
 use crate::client::result::{ReferenceResult, TransferResult, write_receipt_file};
 use crate::output::UsageError;
 
@@ -23,7 +24,7 @@ pub struct TransferArguments {
     #[arg(long, group = "identity")]
     pub id: Option<TransferId>,
     /// The receiver's address, or its public key, which has no checksum
-    #[arg(long, value_name = "ADDRESS", required_unless_present = "file", value_parser = crate::client::key_file::parse_public_key)]
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "file", value_parser = parse_public_key)]
     receiver: Option<PublicKey>,
     /// The amount in minor units, such as cents
     #[arg(long, required_unless_present_any = ["file", "decimal_amount"])]
@@ -138,13 +139,18 @@ impl TransferArguments {
     pub async fn submit_with_id(
         &self,
         client: &Client,
-        key: &SigningKey,
+        key: &AccountKey,
         (id, payment): (TransferId, Payment),
         is_json: bool,
     ) -> Result<()> {
-        let (network, sender) = (client.get_network(), key.public_key());
+        let (network, sender) = (client.get_network(), key.get_public_key());
+        key.rotation.check_id(network, id).context("this run sent nothing, and `morrow receipt` shows whether an earlier one has paid the id")?;
         let outcome = client
-            .submit(payment.to_fields(sender, id).sign(network, key)?)
+            .submit(
+                payment
+                    .to_fields(sender, id)
+                    .sign(network, &key.signing_key)?,
+            )
             .await;
         if let Outcome::Acknowledged(receipt) = &outcome {
             self.write_receipt(network, receipt)?;

@@ -8,6 +8,7 @@ mod faults;
 mod node_lists;
 pub mod property;
 mod readiness;
+mod rotation;
 mod shared_file;
 mod slow_clients;
 mod state_file;

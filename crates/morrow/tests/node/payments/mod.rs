@@ -31,14 +31,18 @@ pub const SHORT_LIFETIME: [&str; 2] = ["--transfer-lifetime-ms", "10000"];
 
 /// A key from `keygen`, in the file `NAME.key`. It pays itself.
 pub struct Account {
-    name: String,
+    pub name: String,
     pub key: PublicKey,
     pub state_path: PathBuf,
 }
 
 impl Account {
     pub fn generate(network: &TestNetwork, name: &str) -> Self {
-        let output = network.run_json(&format!("keygen --output {name}.key"));
+        Self::generate_with_flags(network, name, "")
+    }
+
+    pub fn generate_with_flags(network: &TestNetwork, name: &str, flags: &str) -> Self {
+        let output = network.run_json(&format!("keygen --output {name}.key {flags}"));
         Self {
             name: name.to_owned(),
             key: output[0]["public_key"].as_str().unwrap().parse().unwrap(),

@@ -1,0 +1,105 @@
+//! Decides a run's orders by the state files of the key's predecessors.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::time::Instant;
+
+use super::{Pass, PaymentRun};
+use crate::log::{LogReader, Progress};
+use crate::{PaymentStatus, Timestamp, UnknownResult};
+
+pub struct PredecessorLog {
+    pub log: LogReader,
+    pub cutover: Timestamp,
+}
+
+impl PredecessorLog {
+    /// Returns whether the state file has every payment that the key will ever make.
+    pub fn is_complete(&self) -> bool {
+        let progress = self.log.watch_progress().borrow().clone();
+        !progress.needs_user() && progress.get_block_time() >= self.cutover
+    }
+
+    /// It does not wait for a cutover that is more than the timeout away.
+    async fn wait_until_complete(&self, started_at: Instant) -> Result<(), UnknownResult> {
+        let (predecessor, cutover) = (self.log.state_file.get_sender(), self.cutover);
+        let timeout_ms = self.log.get_timeout().as_millis() as u64;
+        let wait = self.log.wait_for_progress(|progress| {
+            let remaining_ms = cutover.0.saturating_sub(progress.get_block_time().0);
+            progress.head.is_some() && !(1..=timeout_ms).contains(&remaining_ms)
+        });
+        self.log.run_with_timeout(started_at, wait).await;
+        let progress = self.log.watch_progress().borrow().clone();
+        let describe = || {
+            format!(
+                "for the predecessor {predecessor}, {}",
+                progress.describe_failure()
+            )
+        };
+        match progress {
+            _ if self.is_complete() => Ok(()),
+            _ if progress.needs_user() => Err(UnknownResult::Blocked(describe())),
+            Progress {
+                head: Some(_),
+                failure: None,
+                ..
+            } => Err(UnknownResult::BeforeCutover {
+                predecessor,
+                cutover,
+            }),
+            _ => Err(UnknownResult::LogUnavailable(describe())),
+        }
+    }
+}
+
+impl<'a> PaymentRun<'a> {
+    /// Leaves an order open only if no predecessor has paid it or can still pay it.
+    pub async fn check_predecessors(&mut self, started_at: Instant) -> Result<()> {
+        if !self.predecessors.iter().all(PredecessorLog::is_complete) {
+            self.find_recorded_payments().await?;
+        }
+        for predecessor in self.predecessors {
+            if !self.has_open_orders() {
+                break;
+            }
+            match predecessor.wait_until_complete(started_at).await {
+                Ok(()) => self.consult_predecessor(predecessor, Pass::Check).await?,
+                Err(cause) => {
+                    self.find_recorded_payments().await?;
+                    self.finish_open_orders(cause);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn find_recorded_payments(&mut self) -> Result<()> {
+        for predecessor in self.predecessors {
+            self.consult_predecessor(predecessor, Pass::Offline).await?;
+        }
+        self.decide_orders(Pass::Offline).await
+    }
+
+    async fn consult_predecessor(
+        &mut self,
+        predecessor: &'a PredecessorLog,
+        pass: Pass,
+    ) -> Result<()> {
+        let mut run = Self::new(&predecessor.log, self.submissions, self.orders.clone());
+        run.statuses = std::mem::take(&mut self.statuses);
+        run.receipts = std::mem::take(&mut self.receipts);
+        run.decide_orders(pass).await?;
+        if pass == Pass::Check {
+            let cause = UnknownResult::PredecessorAttempt(predecessor.log.state_file.get_sender());
+            let cause = Arc::new(cause);
+            for (index, attempt) in run.attempts {
+                let (id, cause) = (Some(attempt.id), cause.clone());
+                run.statuses[index].get_or_insert(PaymentStatus::Unknown { id, cause });
+            }
+        }
+        (self.statuses, self.receipts) = (run.statuses, run.receipts);
+        self.tags.extend(run.tags);
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! A retry across the replacement of a key pays nothing.
+
+use morrow_payments::Timestamp;
+
+use super::*;
+use crate::payments::{CREATED, SHORT_LIFETIME, wait_for_time};
+use crate::support::assert_failure;
+
+/// The cutover is the earliest possible one.
+fn format_rotation(old_name: &str) -> String {
+    format!("--genesis genesis.json --predecessor {old_name}.key --cutover {CREATED}")
+}
+
+/// Returns a key that has read the log, and whose slot ends in 8 to 12 s.
+fn create_old_key(network: &TestNetwork) -> Account {
+    let mut accounts = (0..).map(|index| Account::generate(network, &format!("old-{index}")));
+    let ends_soon = |it: &Account| (8000..12_000).contains(&it.get_remaining_slot_ms(network));
+    let account = accounts.find(ends_soon).unwrap();
+    network.run_json(&account.format_command("reconcile", ""));
+    account
+}
+
+fn read_cutover_ms(network: &TestNetwork, old: &Account) -> u64 {
+    let key_file: Value =
+        serde_json::from_slice(&network.read_file(&format!("{}.key", old.name))).unwrap();
+    key_file["rotation"]["successor"]["cutover_ms"]
+        .as_u64()
+        .unwrap()
+}
+
+#[test]
+fn gateways_of_both_keys_pay_each_reference_once_across_the_cutover() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let old = create_old_key(&network);
+    let old_gateway = GatewayProcess::start(&network, &old, "");
+    let first = old_gateway.client.pay_until_acknowledged(1..=1).remove(0);
+    let new = Account::generate_with_flags(&network, "new", &format_rotation(&old.name));
+    let (cutover_ms, new_gateway) = (
+        read_cutover_ms(&network, &old),
+        GatewayProcess::spawn(&network, &new, 1, ""),
+    );
+    let (old_client, new_client) = (&old_gateway.client, &new_gateway.client);
+
+    let (mut requests, mut amount) = (Vec::new(), 1);
+    while morrow_client::get_unix_ms() < cutover_ms + 1000 {
+        amount += 1;
+        requests.push(
+            [new_client, old_client].map(|it| it.start_request(PAYMENT, &format_payment(amount))),
+        );
+        std::thread::sleep(std::time::Duration::from_millis(40));
+    }
+    for [new_response, old_response] in requests
+        .into_iter()
+        .map(|it| it.map(|socket| read_response(socket).unwrap()))
+    {
+        assert_eq!(new_response.0, 200, "{new_response:?}");
+        assert!(
+            old_response == new_response || old_response.1.contains("has been replaced"),
+            "{old_response:?}"
+        );
+    }
+    let transfers = network.read_ordered_transfers();
+    let amounts = [&old, &new].map(|account| account.list_amounts(&transfers));
+    assert!(amounts.iter().all(|it| it.len() > 1), "{amounts:?}");
+    let mut amounts = amounts.concat();
+    amounts.sort_unstable();
+    assert_eq!(amounts, Vec::from_iter(1..=amount));
+
+    for client in [old_client, new_client] {
+        assert_eq!(client.look_up("r1"), (200, first.clone()));
+        assert_eq!(client.pay_reference("r1", 1), (200, first.clone()));
+        assert_eq!(
+            client.pay_reference("r1", 2).1["original"]["receipt"],
+            first
+        );
+    }
+    old_client.assert_error(
+        LOOKUP,
+        &format_lookup(&format!("r{amount}")),
+        503,
+        "has been replaced",
+    );
+    old_client.assert_error("GET /readyz", "", 503, "has been replaced");
+    new_client.wait_for_status("GET /readyz", 200);
+    assert_eq!(new_client.look_up("other").0, 404);
+}
+
+#[test]
+fn restored_state_files_and_a_second_rotation_repeat_no_row() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let old = create_old_key(&network);
+    let backup = old.read_state();
+    network.run_json(&old.write_equal_rows(&network, &["a"]));
+    let middle = Account::generate_with_flags(&network, "keys/middle", &format_rotation(&old.name));
+    let new = Account::generate_with_flags(&network, "keys/new", &format_rotation(&middle.name));
+    let write_file = |rows: &[&str]| {
+        old.write_equal_rows(&network, rows)
+            .replace(&old.name, &new.name)
+    };
+    wait_for_time(read_cutover_ms(&network, &old));
+    old.restore_state(&backup);
+    assert_failure(
+        &network.run_client(&write_file(&["rewritten", "b"])),
+        1,
+        "may be the earlier payment",
+    );
+    let rows = network.run_json(&write_file(&["a", "b"]));
+    assert_eq!(
+        json!([rows[0]["sender"], rows[1]["sender"]]),
+        json!([old.key, new.key])
+    );
+
+    old.restore_state(&backup);
+    let id = morrow_types::TransferId::new(morrow_client::get_unix_ms(), &[1; 10]);
+    let single = old.format_single("b", 1);
+    for command in [
+        single.replace("--reference b", &format!("--id {id}")),
+        single,
+    ] {
+        assert_failure(&network.run_client(&command), 1, "has been replaced");
+    }
+    old.assert_paid(&network, [1]);
+    new.assert_paid(&network, [1]);
+}
+
+#[test]
+fn successor_is_unique_and_needs_the_cutover_in_both_key_files() {
+    let network = TestNetwork::start(&[]);
+    let old = Account::generate(&network, "old");
+    let stale_key = network.read_file("old.key");
+    let output = network.run_client(&format!(
+        "keygen --output old.key/new.key {}",
+        format_rotation("old")
+    ));
+    assert_failure(&output, 1, "old.key");
+    network.run_json(&old.format_single("r1", 1));
+
+    let tomorrow = Timestamp(morrow_client::get_unix_ms() + 86_400_000).to_string();
+    let flags = format_rotation("old").replace(CREATED, &tomorrow);
+    let new = Account::generate_with_flags(&network, "new", &flags);
+    let format_single = |reference, amount| {
+        old.format_single(reference, amount)
+            .replace("old.key", "new.key")
+    };
+    assert_eq!(
+        network.run_json(&format_single("r1", 1))[0]["is_recorded"],
+        true
+    );
+    assert_failure(
+        &network.run_client(&format_single("r2", 2)),
+        1,
+        "pays until",
+    );
+    let id = morrow_types::TransferId::new(morrow_client::get_unix_ms(), &[1; 10]);
+    let command = format_single("r2", 2).replace("--reference r2", &format!("--id {id}"));
+    assert_failure(&network.run_client(&command), 1, "only the predecessor");
+    network.run_json(&command.replace("new.key", "old.key"));
+    wait_for_unready_reason(&network, &new, "", "cutover");
+    for key_file in [network.read_file("old.key"), stale_key] {
+        network.write_file("old.key", key_file);
+        let output = network.run_client(&format!("keygen --output other.key {flags}"));
+        assert_failure(&output, 1, "already has the successor");
+    }
+    assert_failure(
+        &network.run_client(&format_single("r2", 2)),
+        1,
+        "a copy from before the rotation",
+    );
+    new.assert_paid(&network, []);
+}
