@@ -6,7 +6,7 @@
 use morrow_crypto::hash_parts;
 use morrow_dkg::{Message, MessageSet};
 use morrow_fuzz::apply_edits;
-use morrow_fuzz::resharing::REFRESH;
+use morrow_fuzz::refresh::REFRESH;
 use morrow_types::encode;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

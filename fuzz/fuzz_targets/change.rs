@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use morrow_crypto::{Digest};
 use morrow_dkg::{ChangeFile, FORMAT_VERSION, Roster, RosterFile};
-use morrow_fuzz::resharing::REFRESH;
+use morrow_fuzz::refresh::REFRESH;
 use morrow_fuzz::{FIXTURE, apply_edits, sign_certificate};
 use morrow_storage::ArchiveReader;
 use morrow_types::{LogVerifier, 
@@ -71,10 +71,7 @@ fn check_change(edits: &[u8]) -> Option<()> {
     let bytes = apply_edits(&serde_json::to_vec(&REFRESH.file).unwrap(), edits);
     let file: ChangeFile = serde_json::from_slice(&bytes).ok()?;
     let proposed = file.clone().verify(&REFRESH.genesis, &*VERIFIER).ok()?;
-    proposed
-        .resharing?
-        .create_roster(&REFRESH.package.approvals)
-        .ok()?;
+    proposed.create_roster(&REFRESH.package.approvals).ok()?;
     assert_eq!(file.change, REFRESH.file.change);
     assert!(
         file.cards

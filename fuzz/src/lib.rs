@@ -71,7 +71,7 @@ pub fn apply_edits(valid: &[u8], edits: &[u8]) -> Vec<u8> {
     bytes
 }
 
-pub mod resharing;
+pub mod refresh;
 
 /// The block builder of the storage tests.
 #[path = "../../crates/morrow-storage/tests/storage/chain.rs"]

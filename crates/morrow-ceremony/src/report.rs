@@ -100,22 +100,12 @@ impl Report {
     }
 }
 
-/// States what it costs that `absent_count` of `member_count` members have no fresh card.
-pub fn describe_tolerance(member_count: usize, absent_count: usize) -> String {
-    describe_fault_limit(member_count, absent_count) + "the group key can be lost permanently"
-}
-
-/// States what it costs to skip members, which obtain their shares later if they have fresh cards.
+/// States what it costs to skip members, which obtain their shares later.
 pub fn describe_skip_cost(member_count: usize, skipped_count: usize) -> String {
-    describe_fault_limit(member_count, skipped_count)
-        + "the network can stop until the skipped members have their shares"
-}
-
-fn describe_fault_limit(member_count: usize, absent_count: usize) -> String {
     let fault_count = get_fault_count(member_count);
     format!(
-        "without {absent_count} of {member_count} members, only {} hostile ones are tolerated instead of {fault_count}; with more, ",
-        fault_count.saturating_sub(absent_count)
+        "without {skipped_count} of {member_count} members, only {} hostile ones are tolerated instead of {fault_count}; with more, the network can stop until the skipped members have their shares",
+        fault_count.saturating_sub(skipped_count)
     )
 }
 

@@ -1,4 +1,4 @@
-//! One step of a member, in the first ceremony or in a resharing.
+//! One step of a member, in the first ceremony or in that of a change.
 
 use anyhow::Result;
 use morrow_dkg::{Participant, Stage, StepOptions};
@@ -47,7 +47,7 @@ fn sign_messages(
     };
     if is_skipping {
         let roster = state.message_set.get_roster();
-        let absent_count = progress.late.len() + roster.count_missing_cards();
+        let absent_count = progress.late.len() + roster.count_absent_members();
         tracing::warn!(
             "{}",
             describe_skip_cost(roster.get_member_count(), absent_count)

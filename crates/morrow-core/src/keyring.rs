@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::{Signer, Verifier};
-use morrow_types::Configuration;
+use morrow_types::{Configuration, TrustTable};
 
 /// The keys of one configuration.
 #[derive(Clone)]
@@ -24,6 +24,9 @@ pub trait Keyring: Send + Sync {
     fn is_prepared(&self, _next: &Configuration) -> bool {
         true
     }
+    /// Keeps `table` where it survives the loss of the data directory, for the next start's
+    /// [`crate::ManagerSetup::log_verifier`]. It precedes each erasure.
+    fn store_group_keys(&self, _table: &TrustTable) {}
     /// Erases the secrets that neither `current` nor a later configuration needs. It is called once
     /// a block of `current` is durable, and again if the member's share arrives after that.
     fn erase_retired_keys(&self, current: &Configuration);

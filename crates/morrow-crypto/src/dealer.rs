@@ -26,20 +26,6 @@ impl Dealing {
     pub fn sign(&self, message: &[u8]) -> ThresholdSignature {
         (self.sign_on_curve)(&self.group_secret, message)
     }
-
-    /// Shares the same group secret anew. It panics as [`deal_keys`] does, and if `C` is another curve.
-    pub fn reshare_keys<C: Curve>(
-        &self,
-        validator_count: usize,
-        quorum: usize,
-        seed: [u8; 32],
-    ) -> Self {
-        let group_secret = self
-            .group_secret
-            .to_scalar()
-            .expect("the dealer encoded it");
-        share_secret::<C>(group_secret, validator_count, quorum, seed)
-    }
 }
 
 impl fmt::Debug for Dealing {
@@ -54,30 +40,12 @@ impl fmt::Debug for Dealing {
 ///
 /// Unless `1 <= quorum <= validator_count <= MAX_VALIDATOR_COUNT`.
 pub fn deal_keys<C: Curve>(validator_count: usize, quorum: usize, seed: [u8; 32]) -> Dealing {
-    share_secret::<C>(
-        derive_coefficient::<C>(&seed, 0),
-        validator_count,
-        quorum,
-        seed,
-    )
-}
-
-fn derive_coefficient<C: Curve>(seed: &[u8; 32], degree: u16) -> C::Scalar {
-    derive_scalar::<C>(&[DEALER, seed, &degree.to_be_bytes()])
-}
-
-fn share_secret<C: Curve>(
-    group_secret: C::Scalar,
-    validator_count: usize,
-    quorum: usize,
-    seed: [u8; 32],
-) -> Dealing {
     assert!(
         1 <= quorum && quorum <= validator_count && validator_count <= MAX_VALIDATOR_COUNT,
         "cannot deal a quorum of {quorum} to {validator_count} validators"
     );
-    let coefficients = std::iter::once(group_secret)
-        .chain((1..quorum as u16).map(|degree| derive_coefficient::<C>(&seed, degree)));
+    let coefficients = (0..quorum as u16)
+        .map(|degree| derive_scalar::<C>(&[DEALER, &seed, &degree.to_be_bytes()]));
     let secret = Zeroizing::new(Polynomial::new(coefficients.collect()));
     let shares: Zeroizing<Vec<C::Scalar>> = Zeroizing::new(
         (0..validator_count as u16)

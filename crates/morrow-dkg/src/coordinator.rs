@@ -1,6 +1,5 @@
 //! How a round's coordinator chooses its transcript. Safety does not depend on the choice.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
@@ -54,9 +53,7 @@ fn narrow_previous_proposal(
         .dealings
         .clone();
     dealings.retain(|(dealer, _)| !message_set.get_faults().contains_key(dealer));
-    let roster = &message_set.roster;
-    (roster.get_resharing().is_none() || dealings.len() == roster.get_dealer_quorum())
-        .then_some(dealings)
+    Some(dealings)
 }
 
 fn select_reviewed_dealings(
@@ -71,17 +68,11 @@ fn select_reviewed_dealings(
     let mut dealings: Vec<_> = (message_set.get_usable_dealings().into_iter())
         .filter(|(_, digest)| message_set.get_acceptors(digest).len() >= quorum)
         .collect();
-    let dealer_quorum = message_set.roster.get_dealer_quorum();
     // Otherwise a hostile dealer could prevent every skip by dealing in the earlier format.
     let mut verifiable = dealings.clone();
     verifiable.retain(|(_, digest)| message_set.dealings[digest].has_verifiable_shares());
-    if verifiable.len() >= dealer_quorum {
+    if verifiable.len() >= quorum {
         dealings = verifiable;
     }
-    if message_set.roster.get_resharing().is_some() {
-        dealings.sort_by_key(|(_, digest)| Reverse(message_set.get_acceptors(digest).len()));
-        dealings.truncate(dealer_quorum);
-        dealings.sort();
-    }
-    (dealings.len() >= dealer_quorum).then_some(dealings)
+    (dealings.len() >= quorum).then_some(dealings)
 }

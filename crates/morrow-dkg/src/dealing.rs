@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::encryption::{DecryptionKey, EncryptedShare};
 use crate::key_exchange::{EphemeralSecret, ProvenPoint};
+use crate::roster::Purpose;
 use crate::secret::draw_secret_bytes;
 use crate::verifiable_encryption::VerifiableShares;
 use crate::{MemberSecret, Roster, hash_to_scalar, hash_value};
@@ -59,8 +60,6 @@ pub enum DealingError {
     InvalidPoint,
     #[error("the proof of knowledge of its coefficients is invalid")]
     InvalidProof,
-    #[error("its constant term is not the dealer's current public share")]
-    WrongConstantTerm,
     #[error("the proof of knowledge of its ephemeral key is invalid")]
     InvalidEphemeralKey,
 }
@@ -128,12 +127,12 @@ impl Dealing {
         let nonces = (self.proof.g1_nonce, self.proof.g2_nonce);
         let commitments = (&self.g1_commitments, &self.g2_commitments);
         let statement = (roster.get_id(), dealer, commitments, nonces);
-        let digest = match roster.get_resharing() {
-            None => hash_value("morrow/v1/dkg-proof", &statement),
+        let digest = match roster.purpose {
+            Purpose::Genesis(_) => hash_value("morrow/v1/dkg-proof", &statement),
             // Otherwise a thief of the identity key could sign a copy with damaged ciphertexts. The
-            // complaints about that copy would open the original, and so the dealer's current share.
-            Some(_) => hash_value(
-                "morrow/v1/resharing-proof",
+            // complaints about that copy would open the original.
+            Purpose::Change(_) => hash_value(
+                "morrow/v1/change-proof",
                 &(statement, &self.shares, &self.ephemeral_key),
             ),
         };
@@ -286,10 +285,6 @@ impl ReceivedDealing {
         let Dealing { proof, shares, .. } = &*self.dealing;
         check_length("shares", shares.len(), self.roster.get_member_count())?;
         let (g1_points, g2_points) = (self.get_g1_polynomial()?, self.get_g2_polynomial()?);
-        let expected = self.roster.get_dealer_share(self.dealer);
-        if expected.is_some_and(|share| share != self.dealing.g1_commitments[0]) {
-            return Err(DealingError::WrongConstantTerm);
-        }
         let challenge = self.dealing.derive_challenge(&self.roster, self.dealer);
         let is_valid = Scalar::from_bytes(&proof.response).is_some_and(|response| {
             check_equation(g1_points, &proof.g1_nonce.0, challenge, response)
@@ -304,17 +299,7 @@ impl ReceivedDealing {
 }
 
 pub fn draw_polynomial(coefficient_count: usize) -> Zeroizing<Polynomial<Scalar>> {
-    draw_polynomial_through(draw_scalar(), coefficient_count)
-}
-
-pub fn draw_polynomial_through(
-    constant_term: Scalar,
-    coefficient_count: usize,
-) -> Zeroizing<Polynomial<Scalar>> {
-    let coefficients = (0..coefficient_count).map(|degree| match degree {
-        0 => constant_term,
-        _ => draw_scalar(),
-    });
+    let coefficients = std::iter::repeat_with(draw_scalar).take(coefficient_count);
     Zeroizing::new(Polynomial::new(coefficients.collect()))
 }
 

@@ -1,11 +1,12 @@
 //! The result of a ceremony, and its audit by anyone who has the files.
 
 use morrow_crypto::{Digest, ShareCollector, Statement, Verifier};
-use morrow_types::{GENESIS_FORMAT_VERSION, Genesis, KeyOrigin, Member};
+use morrow_types::{GENESIS_FORMAT_VERSION, Genesis, KeyOrigin, Member, encode};
 
+use crate::roster::Purpose;
 use crate::secret::draw_secret_bytes;
 use crate::transcript::find_dealings;
-use crate::{MessageSet, TranscriptError};
+use crate::{MessageSet, Roster, TranscriptError};
 
 /// A reason why a genesis is not the result of the ceremony in a message set.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,10 +20,15 @@ pub enum AuditError {
     Mismatch { expected: Digest, actual: Digest },
 }
 
-pub fn get_seed_statement(transcript: &Digest) -> Statement {
-    Statement {
-        vote: Genesis::get_initial_seed_message(transcript),
-        seed: None,
+impl Roster {
+    /// Returns what members sign with their shares of the decided `transcript`.
+    pub(crate) fn get_final_statement(&self, transcript: &Digest) -> Statement {
+        let vote = match self.purpose {
+            Purpose::Genesis(_) => Genesis::get_initial_seed_message(transcript),
+            // A seed that is known before the handover would let members choose among attempts.
+            Purpose::Change(_) => encode(&("morrow/v1/key-confirmation", transcript)),
+        };
+        Statement { vote, seed: None }
     }
 }
 
@@ -31,8 +37,10 @@ impl MessageSet {
     pub fn build_genesis(&self) -> Option<Genesis> {
         let digest = self.get_decision()?.transcript;
         let (received, roster) = (&self.transcripts[&digest], self.roster.get_file()?);
-        let mut collector =
-            ShareCollector::new(get_seed_statement(&digest), self.roster.get_quorum());
+        let mut collector = ShareCollector::new(
+            self.roster.get_final_statement(&digest),
+            self.roster.get_quorum(),
+        );
         for (member, shares) in &self.get_validation().seed_shares {
             collector.add(member.0, shares.clone(), false);
         }

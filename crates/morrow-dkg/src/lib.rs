@@ -14,14 +14,15 @@
 //! Approvals and signatures are the two phases of a single-decision consensus with locks, so at
 //! most one transcript is ever decided, whatever the channel delays, drops or shows to whom.
 //!
-//! A [`Resharing`] uses the same messages to give an existing key to the members of the next epoch.
+//! The next members of a [`ProposedChange`] run the same ceremony for their fresh key. Their last
+//! message only confirms that key, and is no share of any seed.
 //!
 //! The crate does no IO. A [`MessageSet`] holds the messages that one party has received, and
 //! [`Participant::step`] returns the messages that a member owes. `docs/ceremony.md` is the manual.
 
+mod change_card;
 mod change_file;
 mod coordinator;
-mod custody;
 mod dealing;
 mod encryption;
 mod genesis;
@@ -30,8 +31,7 @@ mod message;
 mod message_set;
 mod participant;
 mod progress;
-mod resharing;
-mod resharing_card;
+mod proposed_change;
 mod roster;
 mod secret;
 #[cfg(test)]
@@ -41,16 +41,15 @@ mod validation;
 mod verifiable_encryption;
 mod version_1;
 
-pub use change_file::{ChangeFile, ProposedChange};
-pub use custody::{CardState, DealingRefusal, LocalEpoch, SeenCards, ShareStatus};
+pub use change_card::ChangeCard;
+pub use change_file::ChangeFile;
 pub use dealing::DealingError;
 pub use genesis::AuditError;
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Round};
 pub use message_set::MessageSet;
 pub use participant::{BlockingCondition, Participant, Step, StepBatch, StepOptions};
 pub use progress::{Progress, Stage};
-pub use resharing::{Resharing, ResharingError, compute_sharing_digest};
-pub use resharing_card::ResharingCard;
+pub use proposed_change::{ProposalError, ProposedChange};
 pub use roster::{Card, Roster, RosterError, RosterFile};
 pub use secret::MemberSecret;
 pub use transcript::TranscriptError;

@@ -105,8 +105,6 @@ pub enum MessageError {
     OtherCeremony(Digest),
     #[error("its signature is invalid: it is incomplete, damaged or forged")]
     InvalidSignature,
-    #[error("its author has no role in the ceremony that writes this kind of message")]
-    WrongRole,
 }
 
 impl Message {
@@ -165,13 +163,6 @@ impl Message {
             borsh::from_slice(body)
         };
         let body = body.map_err(|_| MessageError::Malformed)?;
-        let has_role = match body {
-            Body::Dealing(_) => roster.get_dealer_range().contains(&header.author.0),
-            _ => roster.has_card(header.author),
-        };
-        if !has_role {
-            return Err(MessageError::WrongRole);
-        }
         Ok(Self {
             author: header.author,
             body,

@@ -143,11 +143,9 @@ impl MessageSet {
     }
 
     pub(crate) fn needs_dealing(&self, dealer: ValidatorIndex) -> bool {
-        self.roster.get_dealer_range().contains(&dealer.0)
-            && self
-                .dealings
-                .values()
-                .all(|dealing| dealing.dealer != dealer)
+        self.dealings
+            .values()
+            .all(|dealing| dealing.dealer != dealer)
             && self.get_decision().is_none()
     }
 

@@ -11,10 +11,9 @@ use zeroize::Zeroizing;
 
 use crate::coordinator::choose_transcript;
 use crate::dealing::{Dealing, interpolate_share};
-use crate::genesis::get_seed_statement;
 use crate::message::{Accusation, Ballot, Body, Complaint, MAX_ENTRY_COUNT, RevealedShare, Review};
 use crate::message_set::get_voters;
-use crate::transcript::{Transcript, Weights, find_dealings};
+use crate::transcript::{Transcript, find_dealings};
 use crate::{MemberSecret, Message, MessageSet, Roster, RosterError, Round, TranscriptError};
 
 /// One member of a ceremony.
@@ -398,7 +397,7 @@ impl Participant {
         }
         let transcript = &message_set.transcripts[&decision.transcript].transcript;
         let (_, signer) = self.create_signer(message_set, transcript)?;
-        let shares = signer.sign(&get_seed_statement(&decision.transcript));
+        let shares = signer.sign(&message_set.roster.get_final_statement(&decision.transcript));
         let mut support = list_transcript_support(message_set, decision);
         support.extend(message_set.signatures[&decision].values());
         Ok(Some((Body::SeedShare(Arc::new(shares)), support)))
@@ -409,16 +408,13 @@ impl Participant {
         message_set: &MessageSet,
         transcript: &Transcript,
     ) -> Result<(SecretShare, ShareSigner<Bls>), BlockingCondition> {
-        let weights = Weights::compute(
-            &message_set.roster,
-            &find_dealings(message_set, &transcript.dealings)?,
-        );
+        find_dealings(message_set, &transcript.dealings)?;
         let mut sum = Zeroizing::new(Scalar::zero());
-        for (position, (dealer, digest)) in transcript.dealings.iter().enumerate() {
+        for (dealer, digest) in &transcript.dealings {
             let share = (self.decrypt_accepted_share(message_set, digest))
                 .or_else(|| self.repair_share(message_set, digest))
                 .ok_or(BlockingCondition::MissingShare(*dealer))?;
-            *sum = *sum + weights.apply(position, *share);
+            *sum = *sum + *share;
         }
         let share = SecretShare::from_scalar(*sum);
         let signer = ShareSigner::new(&transcript.key, self.index.0, &share, &self.identity)?;

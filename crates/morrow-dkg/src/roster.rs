@@ -1,19 +1,18 @@
 //! Who takes part. The roster's digest is the only value that members compare outside the channel.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use borsh::BorshSerialize;
 use morrow_crypto::{
     Digest, PublicKey, PublicShare, Signature, SignedMessage, SigningKey, verify_signature,
 };
 use morrow_types::{
-    GenesisError, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, ValidatorIndex, encode,
-    get_fault_count, get_quorum,
+    Change, GenesisError, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, ValidatorIndex,
+    encode, get_fault_count, get_quorum,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{FORMAT_VERSION, MemberSecret, Resharing, Round, hash_value, version_1};
+use crate::{FORMAT_VERSION, MemberSecret, Round, hash_value, version_1};
 
 const MAX_NAME_BYTES: usize = 64;
 /// A DNS name, a colon and a port.
@@ -60,9 +59,8 @@ pub struct RosterFile {
 #[derive(Debug)]
 pub struct Roster {
     pub(crate) id: Digest,
-    /// The members, which receive shares. In a resharing the dealers follow them.
+    /// By validator index.
     pub(crate) parties: Vec<Party>,
-    pub(crate) member_count: usize,
     pub(crate) purpose: Purpose,
 }
 
@@ -70,14 +68,15 @@ pub struct Roster {
 pub(crate) struct Party {
     pub name: String,
     pub identity: PublicKey,
-    /// Empty for a party that has no card, and so receives nothing.
     pub encryption_keys: Vec<u8>,
+    /// An absent member receives a share and may step, but never coordinates.
+    pub is_absent: bool,
 }
 
 #[derive(Debug)]
 pub(crate) enum Purpose {
     Genesis(RosterFile),
-    Resharing(Resharing),
+    Change(Change),
 }
 
 /// A reason to refuse a card or a roster.
@@ -131,7 +130,7 @@ impl Card {
             address: address.to_owned(),
             identity: identity.public_key(),
             signature: Signature([0; 64]),
-            encryption_keys: secret.derive_encryption_keys(),
+            encryption_keys: secret.derive_encryption_key().0.to_vec(),
         };
         card.signature = identity.sign(&card.get_signed_bytes());
         card.validate().map(|()| card)
@@ -206,11 +205,11 @@ impl Roster {
             name: card.name.clone(),
             identity: card.identity,
             encryption_keys: card.encryption_keys.clone(),
+            is_absent: false,
         });
         Ok(Self {
             id,
             parties: parties.collect(),
-            member_count: file.members.len(),
             purpose: Purpose::Genesis(file),
         })
     }
@@ -220,63 +219,26 @@ impl Roster {
         self.id
     }
 
-    /// Returns the validated contents, or `None` for a resharing.
+    /// Returns the validated contents, or `None` for a change.
     pub fn get_file(&self) -> Option<&RosterFile> {
         match &self.purpose {
             Purpose::Genesis(file) => Some(file),
-            Purpose::Resharing(_) => None,
+            Purpose::Change(_) => None,
         }
     }
 
-    pub(crate) fn get_resharing(&self) -> Option<&Resharing> {
-        match &self.purpose {
-            Purpose::Genesis(_) => None,
-            Purpose::Resharing(resharing) => Some(resharing),
-        }
+    /// Returns the number of members that have sent no fresh card, and are not expected to step.
+    pub fn count_absent_members(&self) -> usize {
+        self.parties.iter().filter(|party| party.is_absent).count()
     }
 
-    pub(crate) fn get_dealer_range(&self) -> Range<u16> {
-        let start = self.get_resharing().map_or(0, |_| self.member_count);
-        start as u16..self.parties.len() as u16
-    }
-
-    pub(crate) fn iter_dealers(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
-        self.get_dealer_range().map(ValidatorIndex)
-    }
-
-    /// Returns the position of `dealer` among the dealers: in a resharing, its current validator index.
-    pub(crate) fn get_dealer_position(&self, dealer: ValidatorIndex) -> ValidatorIndex {
-        dealer.minus(self.get_dealer_range().start)
-    }
-
-    /// In a resharing, returns the public share that must be the constant term of `dealer`.
-    pub(crate) fn get_dealer_share(&self, dealer: ValidatorIndex) -> Option<PublicShare> {
-        self.get_resharing()?
-            .current
-            .threshold
-            .get_public_shares()
-            .get(self.get_dealer_position(dealer).as_usize())
-            .copied()
-    }
-
-    pub(crate) fn get_dealer_quorum(&self) -> usize {
-        get_quorum(self.get_dealer_range().len())
-    }
-
-    /// Returns the number of members that have no card, and so get no share.
-    pub fn count_missing_cards(&self) -> usize {
-        self.iter_members()
-            .filter(|&member| !self.has_card(member))
-            .count()
-    }
-
-    pub(crate) fn has_card(&self, party: ValidatorIndex) -> bool {
-        !self.parties[party.as_usize()].encryption_keys.is_empty()
+    pub(crate) fn iter_present_members(&self) -> impl Iterator<Item = ValidatorIndex> {
+        (self.iter_members()).filter(|member| !self.parties[member.as_usize()].is_absent)
     }
 
     /// Returns n.
     pub fn get_member_count(&self) -> usize {
-        self.member_count
+        self.parties.len()
     }
 
     /// Returns n - f, which is also the coefficient count of every polynomial.
@@ -292,21 +254,15 @@ impl Roster {
     /// Returns the member that proposes in `round`.
     pub fn get_coordinator(&self, round: Round) -> ValidatorIndex {
         let turn = usize::from(round) / ROUNDS_PER_COORDINATOR;
-        ValidatorIndex((turn % self.get_member_count()) as u16)
+        let candidates = Vec::from_iter(self.iter_present_members());
+        candidates[turn % candidates.len()]
     }
 
     /// Returns the index of the card that has `identity`.
     pub fn find_identity(&self, identity: PublicKey) -> Result<ValidatorIndex, RosterError> {
         self.iter_members()
-            .find(|&member| {
-                self.parties[member.as_usize()].identity == identity && self.has_card(member)
-            })
+            .find(|&member| self.parties[member.as_usize()].identity == identity)
             .ok_or(RosterError::NotMember(identity))
-    }
-
-    /// Returns the index under which `identity` deals. In a resharing it is not that of its card.
-    pub fn find_dealer(&self, identity: PublicKey) -> Option<ValidatorIndex> {
-        (self.iter_dealers()).find(|dealer| self.parties[dealer.as_usize()].identity == identity)
     }
 
     /// Returns f + 1, the size of the smallest set that must contain an honest member.
@@ -319,10 +275,7 @@ impl Roster {
     }
 
     pub(crate) fn get_identities(&self) -> Vec<PublicKey> {
-        self.parties[..self.member_count]
-            .iter()
-            .map(|party| party.identity)
-            .collect()
+        self.parties.iter().map(|party| party.identity).collect()
     }
 
     pub(crate) fn get_version(&self) -> u32 {

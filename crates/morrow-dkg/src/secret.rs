@@ -1,6 +1,6 @@
 //! The one secret that a member keeps during the ceremony.
 
-use morrow_crypto::{G1, Group, Scalar, SigningKey, hash_parts};
+use morrow_crypto::{G1, Group, PublicShare, Scalar, SigningKey, hash_parts};
 use rand::Rng;
 use zeroize::Zeroizing;
 
@@ -48,11 +48,9 @@ impl MemberSecret {
         SigningKey::from_seed(hash_parts(&[b"morrow/v1/dkg-identity", &*self.0]).0)
     }
 
-    /// Returns the `encryption_keys` of the member's card.
-    pub fn derive_encryption_keys(&self) -> Vec<u8> {
-        (G1::generator() * *self.derive_exchange_secret())
-            .to_bytes()
-            .to_vec()
+    /// Returns the encryption key of the member's card.
+    pub fn derive_encryption_key(&self) -> PublicShare {
+        PublicShare((G1::generator() * *self.derive_exchange_secret()).to_bytes())
     }
 
     pub(crate) fn derive_exchange_secret(&self) -> Zeroizing<Scalar> {

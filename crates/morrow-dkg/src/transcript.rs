@@ -1,12 +1,9 @@
 //! The value that the members agree on: which dealings count, and their sum.
 
-use std::ops::Mul;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{
-    Bls, Digest, Group, Interpolator, KeyError, KeySet, Polynomial, Scalar, ThresholdPublic,
-};
+use morrow_crypto::{Bls, Digest, Group, KeyError, KeySet, Polynomial, Scalar, ThresholdPublic};
 use morrow_types::ValidatorIndex;
 
 use crate::dealing::ReceivedDealing;
@@ -25,10 +22,6 @@ pub struct Transcript {
 pub enum TranscriptError {
     #[error("it has {count} dealers, expected at least {minimum}")]
     TooFewDealers { count: usize, minimum: usize },
-    #[error("it has {count} dealers, expected exactly the current quorum of {expected}")]
-    WrongDealerCount { count: usize, expected: usize },
-    #[error("its group key is not the network's")]
-    WrongGroupKey,
     #[error("its dealers are not distinct members in ascending order")]
     InvalidDealerList,
     #[error("it names a dealing of dealer {0} that has not arrived")]
@@ -95,12 +88,6 @@ impl ReceivedTranscript {
             if sum_dealings(&message_set.roster, &dealings)? != self.transcript.key {
                 return Err(TranscriptError::WrongSum);
             }
-            let group_key = self.transcript.key.get_group_key();
-            if (message_set.roster.get_resharing())
-                .is_some_and(|resharing| resharing.current.threshold.get_group_key() != group_key)
-            {
-                return Err(TranscriptError::WrongGroupKey);
-            }
             Ok(self.get_key_set(&message_set.roster).map(|_| ())?)
         };
         self.sum_verdict.get_or_init(check_sum).clone()
@@ -119,18 +106,14 @@ pub fn find_dealings<'a>(
 ) -> Result<Vec<&'a ReceivedDealing>, TranscriptError> {
     let (roster, count) = (&message_set.roster, entries.len());
     // One honest dealer keeps the sum secret.
-    let (minimum, expected) = (roster.get_honest_threshold(), roster.get_dealer_quorum());
-    match roster.get_resharing() {
-        None if count < minimum => return Err(TranscriptError::TooFewDealers { count, minimum }),
-        Some(_) if count != expected => {
-            return Err(TranscriptError::WrongDealerCount { count, expected });
-        }
-        _ => {}
+    let minimum = roster.get_honest_threshold();
+    if count < minimum {
+        return Err(TranscriptError::TooFewDealers { count, minimum });
     }
     if !entries.is_sorted_by(|a, b| a.0 < b.0)
         || !entries
             .iter()
-            .all(|(dealer, _)| roster.get_dealer_range().contains(&dealer.0))
+            .all(|(dealer, _)| dealer.as_usize() < roster.get_member_count())
     {
         return Err(TranscriptError::InvalidDealerList);
     }
@@ -140,29 +123,6 @@ pub fn find_dealings<'a>(
         None => Err(TranscriptError::MissingDealing(dealer)),
     };
     entries.iter().map(find).collect()
-}
-
-/// The factor of each dealing in the sum: its Lagrange coefficient in a resharing, and otherwise 1.
-pub struct Weights(Option<Vec<Scalar>>);
-
-impl Weights {
-    /// `dealings` is a result of [`find_dealings`].
-    pub fn compute(roster: &Roster, dealings: &[&ReceivedDealing]) -> Self {
-        Self(roster.get_resharing().map(|_| {
-            let positions = dealings
-                .iter()
-                .map(|dealing| roster.get_dealer_position(dealing.dealer).0);
-            Interpolator::new(roster.get_dealer_range().len() as u16)
-                .compute_coefficients(&Vec::from_iter(positions))
-                .expect("the dealers are distinct and in range")
-        }))
-    }
-
-    pub fn apply<T: Copy + Mul<Scalar, Output = T>>(&self, position: usize, value: T) -> T {
-        self.0
-            .as_ref()
-            .map_or(value, |weights| value * weights[position])
-    }
 }
 
 fn sum_dealings(
@@ -183,18 +143,9 @@ fn sum_polynomials<G: Group<Scalar>>(
     get_polynomial: fn(&ReceivedDealing) -> Result<&Polynomial<G>, DealingError>,
 ) -> Result<Polynomial<G>, TranscriptError> {
     let zero = Polynomial::new(vec![G::zero(); roster.get_quorum()]);
-    let weights = Weights::compute(roster, dealings);
-    dealings
-        .iter()
-        .enumerate()
-        .try_fold(zero, |sum, (position, dealing)| {
-            let term = get_polynomial(dealing)
-                .map_err(|error| TranscriptError::MalformedDealing(dealing.dealer, error))?;
-            let term = term
-                .get_coefficients()
-                .iter()
-                .map(|&point| weights.apply(position, point));
-            sum.checked_add(&Polynomial::new(term.collect()))
-                .ok_or(TranscriptError::WrongSum)
-        })
+    dealings.iter().try_fold(zero, |sum, dealing| {
+        let term = get_polynomial(dealing)
+            .map_err(|error| TranscriptError::MalformedDealing(dealing.dealer, error))?;
+        sum.checked_add(term).ok_or(TranscriptError::WrongSum)
+    })
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use morrow_crypto::{Digest, Scalar, SignedShares, Verifier};
 use morrow_types::{ValidatorIndex, ValidatorSet};
 
-use crate::genesis::get_seed_statement;
 use crate::message::{Accusation, Body, Complaint, RevealedShare, iter_distinct_reveals};
 use crate::transcript::Transcript;
 use crate::{DealingError, Message, MessageSet, TranscriptError};
@@ -242,7 +241,10 @@ impl ValidationResult {
         else {
             return;
         };
-        let (author, statement) = (message.author, get_seed_statement(&decision.transcript));
+        let (author, statement) = (
+            message.author,
+            message_set.roster.get_final_statement(&decision.transcript),
+        );
         if key_set.verify_identity(author.0, &statement, shares)
             && key_set.verify_shares(author.0, &statement, shares)
         {

@@ -21,7 +21,7 @@ pub fn check_setup(setup: &Setup) -> Result<()> {
         check_timeline_file(path, &setup.config.data_directory)
             .with_context(|| format!("cannot create timeline_file {}", path.display()))?;
     }
-    // Every removal is a resharing, so the key files show it without the data directory.
+    // Every removal replaces the shares, so the key files show it without the data directory.
     if let Some(configuration) = setup.keyring.get_latest_configuration() {
         (setup.config.api).check_client_members(&configuration.change, setup.keyring.member)?;
     }

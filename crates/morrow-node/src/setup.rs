@@ -9,7 +9,7 @@ use morrow_crypto::{Bls, KeySet};
 use morrow_types::{Genesis, LogVerifier, MemberId, Network};
 
 use crate::upgrade::{ReleaseReports, get_protocol_version};
-use crate::{Config, FileKeyring};
+use crate::{Config, FileKeyring, load_group_keys};
 
 /// A validator's configuration, genesis and keys.
 pub struct Setup {
@@ -39,6 +39,7 @@ impl Setup {
         let (genesis, log_verifier) = Genesis::load(&config.genesis)?;
         config.check_address_count(genesis.validators.len())?;
         let keyring = Arc::new(FileKeyring::load(&config, &genesis)?);
+        load_group_keys(&config, &log_verifier)?;
         let verifier = keyring
             .get_verifier(keyring.get_genesis())
             .with_context(|| format!("invalid keys in {}", config.genesis.display()))?;

@@ -1,10 +1,12 @@
 //! The results of a run's key ceremonies, and each member's access to them. A dealer stands in for
-//! the resharing. Key files are apart from the data directory, so they survive its loss.
+//! the ceremony. Key files are apart from the data directory, so they survive its loss.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use morrow_core::{EpochKeys, Keyring};
-use morrow_types::{Configuration, MemberId};
+use morrow_crypto::Dealing;
+use morrow_types::{Configuration, Handover, Height, MemberId, TrustTable};
 
 use crate::check::ShareAudit;
 use crate::keys::{EpochSecrets, Keys};
@@ -27,18 +29,67 @@ impl Ceremony {
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct Ceremonies(Arc<Mutex<Vec<Ceremony>>>);
+pub(crate) struct RetiredKey {
+    pub dealing: Dealing,
+    /// The height of the handover that retired the key.
+    pub last_height: Height,
+}
+
+#[derive(Default)]
+struct KeyHistory {
+    /// By the first epoch of the key's successor.
+    retired_keys: BTreeMap<u64, Arc<RetiredKey>>,
+    /// The group keys in each member's key directory.
+    stored_tables: BTreeMap<MemberId, TrustTable>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Ceremonies {
+    ceremonies: Arc<Mutex<Vec<Ceremony>>>,
+    history: Arc<Mutex<KeyHistory>>,
+}
 
 impl Ceremonies {
     pub fn new(keys: &Keys) -> Self {
-        let ceremonies = Self(Arc::default());
+        let ceremonies = Self::default();
         ceremonies.add_secrets(keys.get_genesis_secrets(), &[]);
         ceremonies
     }
 
     fn lock(&self) -> MutexGuard<'_, Vec<Ceremony>> {
-        self.0.lock().expect("a run has one thread")
+        self.ceremonies.lock().expect("a run has one thread")
+    }
+
+    fn lock_history(&self) -> MutexGuard<'_, KeyHistory> {
+        self.history.lock().expect("a run has one thread")
+    }
+
+    /// Records that `handover` ends the epoch of `previous`.
+    pub fn record_handover(&self, previous: &Configuration, handover: &Handover) {
+        if handover.configuration.change.has_fresh_key() {
+            let key = RetiredKey {
+                dealing: self.get_secrets(|other| other == previous).dealing.clone(),
+                last_height: handover.certified.header.height,
+            };
+            self.lock_history()
+                .retired_keys
+                .insert(handover.get_epoch(), Arc::new(key));
+        }
+    }
+
+    pub fn get_stored_table(&self, member: MemberId) -> Option<TrustTable> {
+        self.lock_history().stored_tables.get(&member).cloned()
+    }
+
+    /// Returns a key whose retirement `member` has stored: that of `epoch`, or else the latest.
+    pub fn find_retired_key(&self, member: MemberId, epoch: u64) -> Option<Arc<RetiredKey>> {
+        let history = self.lock_history();
+        let known_epoch = history.stored_tables.get(&member)?.get_last_row().epoch;
+        let mut keys = history.retired_keys.range(..=known_epoch);
+        let key = keys
+            .clone()
+            .find(|(successor_epoch, _)| **successor_epoch > epoch);
+        Some(key.or(keys.next_back())?.1.clone())
     }
 
     pub fn add_secrets(&self, secrets: EpochSecrets, absent: &[u16]) {
@@ -73,12 +124,10 @@ impl Ceremonies {
     }
 
     pub fn has_share(&self, member: MemberId, configuration: &Configuration) -> bool {
-        let sharing_seed = self
-            .get_secrets(|other| other == configuration)
-            .sharing_seed;
-        self.lock().iter().any(|ceremony| {
-            ceremony.secrets.sharing_seed == sharing_seed && ceremony.is_held_by(member)
-        })
+        let key_seed = self.get_secrets(|other| other == configuration).key_seed;
+        self.lock()
+            .iter()
+            .any(|ceremony| ceremony.secrets.key_seed == key_seed && ceremony.is_held_by(member))
     }
 
     /// Returns the latest epoch whose share a member has erased in favor of a later one.
@@ -121,6 +170,13 @@ impl Keyring for MemberKeyring {
                 .wrap_verifier(configuration.change.epoch, secrets.verifier.clone()),
             signer: index.map(|index| secrets.signers[index.as_usize()].clone() as _),
         })
+    }
+
+    fn store_group_keys(&self, table: &TrustTable) {
+        self.ceremonies
+            .lock_history()
+            .stored_tables
+            .insert(self.member, table.clone());
     }
 
     fn erase_retired_keys(&self, current: &Configuration) {

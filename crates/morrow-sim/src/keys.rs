@@ -1,14 +1,15 @@
 //! The keys of a run, with the curve's type erased.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use morrow_crypto::{
     Bls, Curve, Dealing, Forger, GroupVerifier, KeySet, Model, ShareSigner, Signature,
-    SignedMessage, SigningKey, Verifier, deal_keys,
+    SignedMessage, SigningKey, ThresholdSignature, Verifier, deal_keys,
 };
 use morrow_types::{
-    Change, Configuration, Genesis, KeyLoader, LogVerifier, Network, TransferRef, TrustTable,
-    get_quorum,
+    Change, Configuration, Genesis, Handover, KeyLoader, LogVerifier, Network, TransferRef,
+    TrustTable, get_quorum,
 };
 
 use crate::random::derive_seed;
@@ -20,8 +21,9 @@ type EpochDealer = dyn Fn(Change, Option<[u8; 32]>) -> EpochSecrets + Send + Syn
 /// The keys of one configuration.
 pub(crate) struct EpochSecrets {
     pub configuration: Arc<Configuration>,
-    /// `None` for the sharing in genesis.
-    pub sharing_seed: Option<[u8; 32]>,
+    /// `None` for the key of genesis.
+    pub key_seed: Option<[u8; 32]>,
+    pub dealing: Dealing,
     /// What validators verify with. It carries the run's weakening.
     pub verifier: Arc<dyn Verifier>,
     pub strict_verifier: Arc<dyn Verifier>,
@@ -32,7 +34,7 @@ pub(crate) struct EpochSecrets {
 pub(crate) struct Keys {
     pub network: Network,
     pub genesis: Arc<Configuration>,
-    /// Returns the keys of a change, with the sharing that a seed determines, or else that of genesis.
+    /// Returns the keys of a change, with the group key that a seed determines, or else that of genesis.
     pub deal_epoch: Box<EpochDealer>,
     /// By member id. They are also the admin keys.
     pub identities: Arc<[SigningKey]>,
@@ -46,8 +48,8 @@ pub(crate) struct Keys {
     pub log_verifier: Arc<LogVerifier>,
     genesis_table: TrustTable,
     load_key: KeyLoader,
-    /// Holds the group secret, from which the checkers compute each view's only valid seed.
-    pub dealing: Dealing,
+    /// The group secret of each epoch that has begun.
+    dealings: Mutex<BTreeMap<u64, Dealing>>,
     pub sign_message: fn(&SigningKey, &[u8]) -> Signature,
     pub is_validly_signed: fn(TransferRef<'_>, &Network) -> bool,
 }
@@ -67,10 +69,29 @@ impl Keys {
             .expect("dealt keys are valid")
     }
 
+    /// Gives the clients and the checkers the key of the epoch that `handover` starts.
+    pub fn enter_epoch(&self, handover: &Handover, secrets: &EpochSecrets) {
+        // A weakened run can store an invalid handover, which the log's checker reports.
+        _ = self.log_verifier.add_handover(handover);
+        let mut dealings = self.dealings.lock().expect("a run has one thread");
+        dealings.insert(handover.get_epoch(), secrets.dealing.clone());
+    }
+
+    /// Returns the only valid signature over `message` in `epoch`.
+    pub fn sign_in_epoch(&self, epoch: u64, message: &[u8]) -> ThresholdSignature {
+        let dealings = self.dealings.lock().expect("a run has one thread");
+        let (_, dealing) = dealings
+            .range(..=epoch)
+            .next_back()
+            .expect("epoch 0 has a key");
+        dealing.sign(message)
+    }
+
     pub fn get_genesis_secrets(&self) -> EpochSecrets {
         EpochSecrets {
             configuration: self.genesis.clone(),
-            sharing_seed: None,
+            key_seed: None,
+            dealing: self.dealings.lock().expect("a run has one thread")[&0].clone(),
             verifier: self.verifier.clone(),
             strict_verifier: self.strict_verifier.clone(),
             signers: self.signers.clone(),
@@ -123,7 +144,7 @@ impl Keys {
             signers: (0..count).map(create_signer).collect(),
             verifier,
             strict_verifier,
-            dealing,
+            dealings: Mutex::new([(0, dealing)].into()),
             sign_message: C::sign_message,
             is_validly_signed: is_validly_signed::<C>,
         }
@@ -164,11 +185,11 @@ fn create_epoch_dealer<C: Curve>(
     identities: Arc<[SigningKey]>,
     weakening: Option<Weakening>,
 ) -> Box<EpochDealer> {
-    Box::new(move |change, sharing_seed| {
+    Box::new(move |change, key_seed| {
         let count = change.members.len();
-        let dealing = sharing_seed.map_or_else(
+        let dealing = key_seed.map_or_else(
             || genesis.clone(),
-            |seed| genesis.reshare_keys::<C>(count, get_quorum(count), seed),
+            |seed| deal_keys::<C>(count, get_quorum(count), seed),
         );
         let create_signer = |index: usize| -> Arc<dyn Forger> {
             let identity = &identities[usize::from(change.members[index].id.0)];
@@ -191,7 +212,8 @@ fn create_epoch_dealer<C: Curve>(
                 .with_epoch(change.epoch)
         });
         EpochSecrets {
-            sharing_seed,
+            key_seed,
+            dealing: dealing.clone(),
             verifier,
             strict_verifier,
             signers: (0..count).map(create_signer).collect(),

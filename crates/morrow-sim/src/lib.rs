@@ -22,6 +22,7 @@ mod recovery;
 mod replay;
 mod report;
 mod resources;
+mod retired_key_attack;
 mod runtime;
 mod scenario;
 mod search;

@@ -1,7 +1,7 @@
 //! The weakenings that replace a part of a validator from outside: its verifier, the computation of
 //! its blocks, or what it outputs and reports.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use morrow_core::{
@@ -48,10 +48,32 @@ impl Verifier for WeakVerifier {
     }
 }
 
+/// [`Weakening::AnyListedKey`].
+#[derive(Default)]
+struct AnyListedKey(Mutex<Vec<Arc<dyn CertificateVerifier>>>);
+
+impl CertificateVerifier for AnyListedKey {
+    fn verify_certificate(&self, statement: &Statement, signature: &CombinedSignature) -> bool {
+        let keys = self.0.lock().expect("a run has one thread");
+        keys.iter()
+            .any(|key| key.verify_certificate(statement, signature))
+    }
+}
+
 /// Returns the loader of one validator's group keys.
 pub(crate) fn weaken_key_loader(load_key: KeyLoader, weakening: Option<Weakening>) -> KeyLoader {
     match weakening {
         None => load_key,
+        Some(Weakening::AnyListedKey) => {
+            let keys = Arc::new(AnyListedKey::default());
+            Arc::new(move |key| {
+                keys.0
+                    .lock()
+                    .expect("a run has one thread")
+                    .push(load_key(key)?);
+                Ok(keys.clone())
+            })
+        }
         Some(weakening) => Arc::new(move |key| {
             let verifier = load_key(key)?;
             Ok(Arc::new(WeakVerifier {
@@ -155,7 +177,13 @@ fn change_block(block: &mut Arc<DurableBlock>, change: impl FnOnce(&mut DurableB
 }
 
 impl Machine for WeakMachine {
-    fn handle(&mut self, now: Now, input: MemberInput) {
+    fn handle(&mut self, now: Now, mut input: MemberInput) {
+        if let (Weakening::UnknownKeyBlamed, Input::Message { message, .. }) =
+            (self.weakening, &mut input)
+            && message.message.is_about_durable_block()
+        {
+            message.epoch = 0;
+        }
         if let (Weakening::EagerExpiry, Input::Submit(submissions)) = (self.weakening, &input) {
             let lookups = submissions
                 .iter()

@@ -122,6 +122,12 @@ pub enum Weakening {
     ErasureAtPreparation,
     /// Every connected peer may read every block
     UnrestrictedReads,
+    /// Any known group key may certify any height
+    AnyListedKey,
+    /// A validator that has lost its data directory trusts the key of genesis again
+    ForgottenKeys,
+    /// A durability certificate of a later epoch is verified under the latest known key
+    UnknownKeyBlamed,
 }
 
 impl Weakening {

@@ -14,7 +14,7 @@ fn drawn_changes_keep_every_promise() {
 }
 
 #[test]
-fn reshared_bls_keys_continue_the_log() {
+fn fresh_bls_keys_continue_the_log() {
     let scenario = Scenario::from_toml(include_str!(
         "../scenarios/departing-certificate-holder.toml"
     ));
@@ -52,6 +52,9 @@ fn removing_any_boundary_rule_is_caught() {
         ("wipe-after-handover", ForgottenEpoch, "forgotten-vote"),
         ("wiped-joiner", ErasureAtPreparation, "early-erasure"),
         ("departed-reader", UnrestrictedReads, "disclosed-block"),
+        ("stolen-retired-key", AnyListedKey, "fork"),
+        ("stolen-retired-key", ForgottenKeys, "fork"),
+        ("three-missed-epochs", UnknownKeyBlamed, "honest-blamed"),
     ] {
         let scenario = load_scenario(name);
         assert_eq!(

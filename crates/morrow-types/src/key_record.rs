@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::PublicShare;
 use serde::{Deserialize, Serialize};
 
+use crate::{Change, MemberId};
+
 /// The origin of a group key that is not that of genesis. A change that keeps the key copies it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,5 +35,18 @@ impl MemberCards {
             current: self.next,
             next: self.next,
         }
+    }
+}
+
+impl Change {
+    /// Returns whether `member` erases the secret of `card`, which it wrote in `written_epoch`, once
+    /// this change has a durable block. With a ceremony's public files, that secret yields a share.
+    ///
+    /// A card that is younger than the group key stays, because a pending change may name it.
+    pub fn retires_card(&self, member: MemberId, card: PublicShare, written_epoch: u64) -> bool {
+        let is_recorded = (self.find_cards(member))
+            .is_some_and(|cards| [cards.current, cards.next].contains(&card));
+        let first_epoch = self.key.as_ref().map_or(0, |record| record.first_epoch);
+        !is_recorded && written_epoch < first_epoch
     }
 }

@@ -43,7 +43,7 @@ pub struct SkipList {
 pub struct Package {
     /// The next configuration.
     pub configuration: Arc<Configuration>,
-    /// The digest of the resharing's cards, or zero if there are none.
+    /// The digest of the next members' cards, or zero if there are none.
     pub cards_digest: Digest,
     /// From a quorum of the current members, over [`Change::get_approval_message`].
     pub approvals: Vec<AdminSignature>,
@@ -171,12 +171,11 @@ impl Package {
             threshold.get_quorum(),
             get_quorum(member_count),
         )?;
-        check_equal(
-            "group key",
-            threshold.get_group_key(),
-            current.threshold.get_group_key(),
-        )?;
-        if change.replaces_shares == (*threshold == current.threshold) {
+        if change.has_fresh_key() {
+            if threshold.get_group_key() == current.threshold.get_group_key() {
+                return Err(ChangeError::ReusedGroupKey);
+            }
+        } else if *threshold != current.threshold {
             return Err(ChangeError::WrongSharing);
         }
         let message = self.configuration.get_readiness_message();

@@ -145,7 +145,7 @@ fn stage_validator_directory(
     let cards = &message_set
         .get_roster()
         .get_file()
-        .context("the roster is for a resharing")?
+        .context("the roster is for a change")?
         .members;
     let mut config = create_member_config(&cards[participant.get_index().as_usize()].address)?;
     config.peer.addresses = cards.iter().map(|card| card.address.clone()).collect();

@@ -34,7 +34,7 @@ pub fn create_roster(
 
 /// Lists everything that the ceremony id covers, and then that id.
 pub fn describe_roster(roster: &Roster) -> Result<String> {
-    let file = roster.get_file().context("the roster is for a resharing")?;
+    let file = roster.get_file().context("the roster is for a change")?;
     let cards = file.members.iter().enumerate();
     let mut lines = Vec::from_iter(cards.map(|(index, card)| {
         format!(

@@ -1,7 +1,7 @@
 //! The peer addresses that a change brings.
 //!
 //! A joiner downloads the log from the current members, but departing and absent ones have no card.
-//! Dealers therefore copy those addresses to the channel. They need no signature, because a peer
+//! Each `step` therefore copies their addresses to the channel. They need no signature, because a peer
 //! must prove its identity key wherever it is reached.
 
 use std::fs;

@@ -12,9 +12,9 @@ use super::{AdminSigner, KeyStore, SigningOutcome};
 
 /// The member that approves.
 pub enum Approver<'a> {
-    /// On the validator's machine. Its `step` then deals for this change, and for no other.
+    /// On the validator's machine. Its `step` then refuses any other change.
     Validator(&'a KeyStore),
-    /// On a machine without the validator's files. Its `step` then needs the change's digest.
+    /// On a machine without the validator's files.
     Member(MemberId),
 }
 
@@ -42,7 +42,6 @@ pub fn approve_change(
     store.withdraw_other_approval(proposed)?;
     check_own_card(store, proposed, member)?;
     check_confirmation_codes(proposed, confirmation_codes)?;
-    store.record_cards(proposed)?;
     let outcome = approvals.add_signature(member, signer, Some(store))?;
     if let SigningOutcome::Signed(_) = outcome {
         store.record_approval(proposed)?;
@@ -50,23 +49,24 @@ pub fn approve_change(
     Ok(outcome)
 }
 
-/// Fails if the change counts on a card of `member` that can no longer yield a share.
+/// Fails unless the change keeps the key, or has a fresh card of `member` that can yield a share.
+///
+/// To hold a quorum of the next shares, f hostile members must forge the cards of quorum - f others.
+/// Without those, only 2f approvers are left, which is less than a quorum.
 fn check_own_card(store: &KeyStore, proposed: &ProposedChange, member: MemberId) -> Result<()> {
-    if let Some(card) = proposed.find_card(member)
-        && card.is_fresh(&proposed.current)
-        && store.find_usable_card(proposed)?.is_none()
-    {
-        ensure!(
-            store.keys.find_identity(card.keys.identity).is_none(),
-            store.describe_missing_card(
-                "this member no longer has the secret of its card, which may have served a cancelled change; write a new card, and propose the change again"
-            )
-        );
-        // A member that moves to a new machine writes its card there.
-        let message = format!(
-            "the card of member {member} has a new identity key, and was not written with these key files, so they will not deal for this change"
-        );
-        tracing::warn!("{}", store.describe_missing_card(&message));
-    }
+    ensure!(
+        proposed
+            .list_absent_members()
+            .iter()
+            .all(|absent| absent.id != member),
+        "the change treats member {member} as absent, so any earlier copy of its key files would also yield its next share; write a card, and propose the change again"
+    );
+    ensure!(
+        proposed.find_card(member).is_none()
+            || store.find_card(&proposed.change)?.is_some_and(|card| card.member == member),
+        store.describe_missing_card(&format!(
+            "these key files lack the secret of the card of member {member}; nothing was signed. If you wrote it on another machine, leave the approval to the others. Otherwise it is forged or its secret is lost: tell the other members to stop, and write a new card"
+        ))
+    );
     Ok(())
 }

@@ -3,13 +3,12 @@
 use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_dkg::{Card, CardState, ResharingCard};
-use morrow_node::MemberKeys;
+use morrow_dkg::{Card, ChangeCard, MemberSecret};
+use morrow_node::{CardSecret, MemberKeys, list_card_files};
 use morrow_types::{Change, EpochMember, MemberId};
 
-use super::card_secret::CardSecret;
 use super::joiner::save_node_list;
-use super::{AdminSigner, KeyStore, RunningNetwork};
+use super::{AdminSigner, EpochSource, KeyStore};
 use crate::InvalidArgument;
 
 /// What a card changes. Each `None` keeps the member's current value.
@@ -18,8 +17,6 @@ pub struct CardRequest {
     pub name: Option<String>,
     /// `HOST:PORT` at which other validators connect.
     pub address: Option<String>,
-    /// Whether the other members keep the card for a change in this member's absence.
-    pub is_spare: bool,
     /// Whether to replace the identity key.
     pub has_new_identity: bool,
     /// The id of a member that has lost its key files.
@@ -27,33 +24,41 @@ pub struct CardRequest {
     /// The next admin key. The default is the signer's key, and then the current one.
     pub admin_key: Option<PublicKey>,
     /// The validators that a joiner's `finish` will ask whether the change is active.
-    pub nodes: NodeList,
+    pub nodes: Option<NodeList>,
 }
 
-/// A card whose secret is not yet stored.
+/// A card whose secrets are not yet stored.
 pub struct CardDraft<'a> {
     store: &'a KeyStore,
-    card: ResharingCard,
-    secret: CardSecret,
+    card: ChangeCard,
+    /// For this change, and for the next one if the member is absent from it.
+    secrets: [CardSecret; 2],
     epoch: u64,
-    nodes: NodeList,
+    nodes: Option<NodeList>,
 }
 
 impl<'a> CardDraft<'a> {
-    /// Creates a card with a new secret. Only a detached signature selects a stored, unused secret:
-    /// that of the card which it signs.
+    /// Creates a card with new secrets. Only a detached signature selects stored ones:
+    /// those of the card which it signs.
     pub fn create(
         store: &'a KeyStore,
-        network: &RunningNetwork,
+        source: &EpochSource,
         request: CardRequest,
         signer: &AdminSigner,
     ) -> Result<Self> {
         ensure!(
-            store.genesis == network.genesis,
+            store.genesis.to_network().id == source.get_genesis().to_network().id,
             "--config and the connection flags name different genesis files"
         );
-        let current = network.fetch_configuration()?;
+        let current = source.fetch_configuration()?;
         let member = find_own_entry(store, &current.change, request.member)?;
+        ensure!(
+            member.is_some() || matches!(source, EpochSource::Network(_)),
+            InvalidArgument(format!(
+                "no key file belongs to a member of epoch {}, the latest in the data directory; a member that lost its keys passes --member and --new-identity, and a joiner needs a running network",
+                current.change.epoch
+            ))
+        );
         let (name, address) = request.resolve_name_and_address(store, member)?;
         let identity = match member {
             _ if request.has_new_identity => None,
@@ -67,51 +72,56 @@ impl<'a> CardDraft<'a> {
                 .filter(|member| member.admin_key != member.identity)
                 .map(|member| member.admin_key),
         });
-        let sign_card = |secret: CardSecret| {
+        let sign_card = |secret: &CardSecret, next_secret: &CardSecret| {
             let keys =
                 Card::create_with_identity(&secret.decryption, &secret.identity, &name, &address)
                     .map_err(|error| InvalidArgument(error.to_string()))?;
             let admin_key = separate_admin_key.unwrap_or(keys.identity);
             let default_signer = (admin_key == keys.identity).then(|| secret.identity.clone());
-            let mut card =
-                ResharingCard::new(&current, member.map(|member| member.id), admin_key, keys);
-            card.is_spare = request.is_spare;
-            card.epoch = (!request.is_spare).then_some(current.change.epoch);
+            let mut card = ChangeCard::new(
+                &current,
+                member.map(|member| member.id),
+                admin_key,
+                keys,
+                next_secret.decryption.derive_encryption_key(),
+            );
             card.sign_with_identity(&secret.identity);
             let signature =
                 signer.sign_message(admin_key, default_signer, &card.get_signed_bytes())?;
             card.admin_signature = signature.unwrap_or(card.admin_signature);
-            anyhow::Ok((card, secret))
+            anyhow::Ok((card, [secret.clone(), next_secret.clone()]))
         };
-        let (card, secret) = match signer {
-            AdminSigner::Detached(_) => (store.iter_card_secrets()?)
-                .filter(|(file, _)| matches!(file.state, CardState::Unused { .. }))
-                .find_map(|(_, secret)| sign_card(secret).ok())
-                .with_context(|| store.describe_missing_card("the signature is not that of the admin key over an unused card; pass the same flags as with --write-message"))?,
-            _ => sign_card(CardSecret::generate(identity))?,
+        let (card, secrets) = if let AdminSigner::Detached(_) = signer {
+            let files = list_card_files(&store.config)?;
+            let stored =
+                Vec::from_iter(files.iter().filter_map(|file| store.load_card_secret(file)));
+            (stored.iter())
+                .find_map(|secret| stored.iter().find_map(|next| sign_card(secret, next).ok()))
+                .with_context(|| store.describe_missing_card("the signature is not that of the admin key over a stored card; pass the same flags as with --write-message"))?
+        } else {
+            let identity = identity.unwrap_or_else(|| MemberSecret::generate().derive_identity());
+            let generate_secret = || CardSecret::generate(identity.clone());
+            sign_card(&generate_secret(), &generate_secret())?
         };
         Ok(Self {
             store,
             card,
-            secret,
+            secrets,
             epoch: current.change.epoch,
             nodes: request.nodes,
         })
     }
 
-    /// Stores the secret and returns the card, which lacks its signature for [`AdminSigner::External`].
-    pub fn store_secret(self) -> Result<ResharingCard> {
+    /// Stores the secrets and returns the card, which lacks its signature for [`AdminSigner::External`].
+    pub fn store_secrets(self) -> Result<ChangeCard> {
         MemberKeys::reserve_directory(&self.store.config, self.card.network)?;
         self.store.keys.mark_genesis_share(&self.store.config)?;
-        if self.card.member.is_none() {
-            save_node_list(self.store, self.nodes)?;
+        if let (None, Some(nodes)) = (self.card.member, self.nodes) {
+            save_node_list(self.store, nodes)?;
         }
-        let (config, state) = (&self.store.config, CardState::Unused { epoch: self.epoch });
-        let mut file = self.secret.describe_file(config, state);
-        if !self.card.is_spare {
-            file.mark_ordinary();
+        for secret in &self.secrets {
+            secret.save(&self.store.config, self.epoch)?;
         }
-        self.secret.save(config, &file)?;
         Ok(self.card)
     }
 }

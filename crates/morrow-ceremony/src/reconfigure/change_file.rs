@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_dkg::{ChangeFile, MessageSet, ProposedChange, ResharingError, Roster};
-use morrow_types::{Configuration, Genesis, LogVerifier, MAX_TEXT_FILE_BYTES};
+use morrow_dkg::{ChangeFile, MessageSet, ProposedChange, Roster};
+use morrow_types::{Change, ChangeError, Configuration, Genesis, LogVerifier, MAX_TEXT_FILE_BYTES};
 
 use super::network::RunningNetwork;
 use super::signatures::SignatureSet;
@@ -15,7 +15,12 @@ use crate::files::{read_untrusted_file, strip_byte_order_mark};
 
 pub const CHANGE_FILE_NAME: &str = "change.json";
 pub const INCOMPLETE_MESSAGE: &str =
-    "the resharing is not complete; `morrow reconfigure step` says what it waits for";
+    "the key ceremony is not complete; `morrow reconfigure step` says what it waits for";
+
+#[derive(serde::Deserialize)]
+struct ChangeField {
+    change: Change,
+}
 
 /// Reads the change in `channel`, and checks it against the configuration that it replaces.
 pub fn load_change(
@@ -31,7 +36,11 @@ pub fn load_change(
             bytes.len() <= max_bytes,
             "it is larger than the limit of {max_bytes} bytes"
         );
-        let file: ChangeFile = serde_json::from_slice(strip_byte_order_mark(&bytes))?;
+        let bytes = strip_byte_order_mark(&bytes);
+        // The cards of a resharing do not parse, which would hide the cause.
+        let ChangeField { change } = serde_json::from_slice(bytes)?;
+        ensure!(!change.is_resharing(), ChangeError::ObsoleteResharing);
+        let file: ChangeFile = serde_json::from_slice(bytes)?;
         Ok(file.verify(genesis, verifier)?)
     };
     parse().with_context(|| format!("invalid change in {}", path.display()))
@@ -46,7 +55,6 @@ pub fn load_pending_change(channel: &Path, network: &RunningNetwork) -> Result<P
         "the change is already active"
     );
     check_parent(&proposed, &latest)?;
-    proposed.check_new_keys()?;
     Ok(proposed)
 }
 
@@ -55,24 +63,20 @@ pub fn check_parent(proposed: &ProposedChange, latest: &Configuration) -> Result
         .context("the change does not follow the current configuration")
 }
 
-/// Fails unless the change reshares and `channel` holds a quorum of approvals.
+/// Fails unless the change has a fresh key and `channel` holds a quorum of approvals.
 pub fn create_roster(channel: &Path, proposed: &ProposedChange) -> Result<Arc<Roster>> {
-    let resharing = proposed
-        .resharing
-        .as_ref()
-        .ok_or(ResharingError::KeepsShares)?;
     let approvals = SignatureSet::for_approvals(channel, proposed).read_quorum()?;
-    Ok(Arc::new(resharing.create_roster(&approvals)?))
+    Ok(Arc::new(proposed.create_roster(&approvals)?))
 }
 
-/// Reads the messages of an approved resharing.
+/// Reads the messages of the ceremony of an approved change.
 pub fn read_messages(channel: &Path, proposed: &ProposedChange) -> Result<(MessageSet, Channel)> {
     let mut message_set = MessageSet::new(create_roster(channel, proposed)?);
     let channel = Channel::read(channel, &mut message_set)?;
     Ok((message_set, channel))
 }
 
-/// Returns the configuration that the resharing in `channel` has decided, if there is one.
+/// Returns the configuration that the ceremony in `channel` has decided, if there is one.
 pub fn read_decided_configuration(
     channel: &Path,
     proposed: &ProposedChange,
@@ -93,9 +97,10 @@ pub fn fetch_activated_configuration(
         return Ok(None);
     }
     // A change omits the cards, so an abandoned attempt can differ only in its sharing.
-    let produced = match proposed.resharing {
-        Some(_) => read_decided_configuration(channel, proposed),
-        None => read_outcome(channel, proposed)?.0,
+    let produced = if proposed.change.has_fresh_key() {
+        read_decided_configuration(channel, proposed)
+    } else {
+        read_outcome(channel, proposed)?.0
     };
     match produced {
         Some(produced) if has_activated(network, &produced, latest)? => Ok(Some(produced)),
@@ -128,12 +133,12 @@ pub fn has_activated(
     Ok(*handover.configuration == *configuration)
 }
 
-/// Returns the next configuration if it is complete, and the state of the resharing if there is one.
+/// Returns the next configuration if it is complete, and the state of the ceremony if there is one.
 pub fn read_outcome(
     channel: &Path,
     proposed: &ProposedChange,
 ) -> Result<(Option<Configuration>, Option<Report>)> {
-    if proposed.resharing.is_none() {
+    if !proposed.change.has_fresh_key() {
         let threshold = proposed.current.threshold.clone();
         return Ok((
             Some(Configuration {

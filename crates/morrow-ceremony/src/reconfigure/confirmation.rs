@@ -5,13 +5,13 @@
 
 use anyhow::{Result, ensure};
 use morrow_crypto::hash_parts;
-use morrow_dkg::{ProposedChange, ResharingCard};
+use morrow_dkg::{ChangeCard, ProposedChange};
 use morrow_types::{EpochMember, encode};
 
 use super::description::format_members;
 
 /// Returns the confirmation code of `card`. Its identity key signs the fields that the code omits.
-pub fn compute_confirmation_code(card: &ResharingCard) -> String {
+pub fn compute_confirmation_code(card: &ChangeCard) -> String {
     let fields = encode(&(
         card.keys.identity,
         card.admin_key,

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use morrow_dkg::ProposedChange;
 use morrow_types::{Change, EpochMember, Parameters, get_fault_count, get_quorum};
 
-use crate::report::describe_tolerance;
+use crate::report::describe_skip_cost;
 
 /// The start of the year 10000, which RFC 3339 cannot express.
 const MAX_DATE_MS: u64 = 253_402_300_800_000;
@@ -60,30 +60,18 @@ pub fn describe_change(proposed: &ProposedChange) -> String {
         list_network_properties(current),
         list_network_properties(next),
     ));
-    match &proposed.resharing {
-        None => lines.push("- Keeps the current shares.".to_owned()),
-        Some(resharing) => {
-            lines.push("- Replaces every share. A quorum of the next members can sign for the network once the dealings exist, even if the change never activates.".to_owned());
-            let spare_owners = Vec::from_iter(
-                resharing
-                    .iter_cards()
-                    .filter_map(|(member, card)| card?.is_spare.then_some(member)),
-            );
-            if !spare_owners.is_empty() {
-                lines.push(format!(
-                    "- Uses the spare card of {}: any earlier copy of their key files also yields their next share.",
-                    format_members(&spare_owners)
-                ));
-            }
-            let absent = resharing.list_absent_members();
-            if !absent.is_empty() {
-                lines.push(format!(
-                    "- Has no fresh card from {}: {}.",
-                    format_members(&absent),
-                    describe_tolerance(next.members.len(), absent.len())
-                ));
-            }
-        }
+    lines.push(if next.has_fresh_key() {
+        "- Replaces the group key and every share. Offline verifiers then need `morrow genesis update`.".to_owned()
+    } else {
+        "- Keeps the current shares.".to_owned()
+    });
+    let absent = proposed.list_absent_members();
+    if !absent.is_empty() {
+        lines.push(format!(
+            "- Has no fresh card from {}, and uses the recorded one: any earlier copy of their key files also yields their next share, and {}.",
+            format_members(&absent),
+            describe_skip_cost(next.members.len(), absent.len())
+        ));
     }
     lines.push(match next.activation_ms {
         0 => "- Can activate as soon as it is submitted.".to_owned(),

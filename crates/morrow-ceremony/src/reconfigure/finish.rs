@@ -1,12 +1,10 @@
 //! Stores a member's new share.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_dkg::CardState;
 use morrow_keys::ValidatorKeys;
-use morrow_node::{StoredShare, get_share_label, save_epoch_keys};
+use morrow_node::{StoredShare, get_share_label, save_epoch_keys, save_group_keys};
 use morrow_types::Configuration;
 
 use super::KeyStore;
@@ -16,10 +14,10 @@ use super::joiner::create_vote_log;
 use super::step::Session;
 use crate::files::{format_json, replace_file};
 
-/// Stores this member's share of the resharing in `channel`, where its validator finds it, and
+/// Stores this member's share from the ceremony in `channel`, where its validator finds it, and
 /// returns the lines to show the operator. A joiner asks the validators in `nodes_path`, or else
 /// those that its card was written with, whether the change is active.
-pub fn finish_resharing(
+pub fn finish_ceremony(
     store: &KeyStore,
     channel: &Path,
     nodes_path: Option<&Path>,
@@ -39,7 +37,7 @@ pub fn finish_resharing(
     } else {
         state.message_set.build_configuration()
     };
-    let next = Arc::new(next.context(INCOMPLETE_MESSAGE)?);
+    let next = next.context(INCOMPLETE_MESSAGE)?;
     let share = (participant.compute_share(&state.message_set)).context(
         "cannot compute the share; run `morrow reconfigure step` and exchange the files",
     )?;
@@ -59,6 +57,7 @@ pub fn finish_resharing(
         lines.extend(create_vote_log(store, &change, member, nodes_path)?);
     }
     store.keys.mark_genesis_share(&store.config)?;
+    save_group_keys(&store.config, &store.verifier.get_table())?;
     let directory = save_epoch_keys(&store.config, &next, &keys)?;
     if is_joiner {
         replace_file(
@@ -67,8 +66,6 @@ pub fn finish_resharing(
             format_json(current)?.as_bytes(),
         )?;
     }
-    // The card's secret and the public dealings yield the share, so it must be erased with the share.
-    card.move_secret(&store.config, CardState::Finished(next.clone()))?;
     lines.extend(update_addresses(store, channel, &change.proposed)?);
     lines.push(format!(
         "Wrote the share of member {member} for epoch {} to {}",

@@ -3,7 +3,6 @@
 //! ```text
 //! approved-change.json   the change that the operator approved most recently
 //! ceremonies/CHANGE/     the messages that the member has signed for the change with that digest
-//! seen-cards/            the cards of each change that the member has approved or stepped in
 //! ```
 
 use std::os::unix::fs::MetadataExt;
@@ -15,9 +14,10 @@ use morrow_crypto::Digest;
 use morrow_dkg::ProposedChange;
 use morrow_node::{
     Config, MemberKeys, StoredIdentity, get_key_directory, get_share_label, list_card_files,
+    load_group_keys,
 };
-use morrow_storage::{FileDisk, open_reader, read_epochs};
-use morrow_types::{ClockState, Configuration, EpochRecord, Genesis, LogVerifier};
+use morrow_storage::{FileDisk, read_epochs};
+use morrow_types::{Configuration, EpochRecord, Genesis, Handover, LogVerifier};
 use serde::{Deserialize, Serialize};
 
 use super::change_file::{load_change, read_decided_configuration};
@@ -25,6 +25,8 @@ use super::network::get_configuration;
 use crate::files::{delete_file, format_json, load_json, replace_file};
 
 const CEREMONY_DIRECTORY_NAME: &str = "ceremonies";
+/// Beside the share of a resharing: the secret of the card that has yielded it.
+const RESHARING_CARD_FILE_NAME: &str = "card.key";
 const APPROVAL_FILE_NAME: &str = "approved-change.json";
 const APPROVAL_FORMAT_VERSION: u32 = 1;
 
@@ -75,6 +77,7 @@ impl KeyStore {
         check_owner(&config.data_directory)?;
         let (genesis, verifier) = Genesis::load(&config.genesis)?;
         MemberKeys::check_network(&config, genesis.to_network().id)?;
+        load_group_keys(&config, &verifier)?;
         let (mut keys, mut key_error) = (MemberKeys::default(), None);
         if let Err(error) = keys.load_new_files(&config, &get_configuration(&genesis, None)) {
             // The wrapping key of a retired or abandoned share may have been destroyed.
@@ -108,8 +111,14 @@ impl KeyStore {
         files.extend(
             list_card_files(&self.config)?
                 .into_iter()
-                .map(|card| (card.get_sealing_label(), card.path)),
+                .map(|card| (card.get_sealing_label(), card.get_path().to_owned())),
         );
+        for share in &self.keys.shares {
+            let path = share.path.with_file_name(RESHARING_CARD_FILE_NAME);
+            if share.configuration.change.is_resharing() && path.exists() {
+                files.push((get_share_label(&share.configuration), path));
+            }
+        }
         if self.keys.identity.is_some() {
             let (path, label) = StoredIdentity::describe_file(&self.config);
             files.push((label.to_owned(), path));
@@ -138,9 +147,10 @@ impl KeyStore {
 
     /// Reads the change in `channel`. Fails if this member's files prove that it is superseded.
     pub(super) fn load_change(&self, channel: &Path) -> Result<LocalChange> {
+        // This comes first, so that no retired key can certify the parent of the change.
+        let latest = self.read_latest_configuration()?;
         let proposed = load_change(channel, &self.genesis, &self.verifier)?;
         let epoch = proposed.change.epoch;
-        let latest = self.read_latest_configuration()?;
         let change = LocalChange {
             proposed,
             latest_epoch: latest.change.epoch,
@@ -152,7 +162,7 @@ impl KeyStore {
             change.is_active() || epoch >= oldest_epoch,
             "the change starts epoch {epoch}, but this member's share is from epoch {oldest_epoch}; if that epoch has not begun, start the validator and repeat this command"
         );
-        // A late member still needs a resharing that only parameter changes have followed.
+        // A late member still needs a ceremony that only parameter changes have followed.
         // Two attempts can have the same change, so a decided sharing takes precedence over it.
         let has_current_shares = || {
             let decided = read_decided_configuration(channel, &change.proposed);
@@ -174,7 +184,7 @@ impl KeyStore {
         (self.directory.join(CEREMONY_DIRECTORY_NAME)).join(change.to_string())
     }
 
-    /// Makes `proposed` the only change for which this member deals without a digest.
+    /// Makes `proposed` the only change in which this member steps without a digest.
     pub(super) fn record_approval(&self, proposed: &ProposedChange) -> Result<()> {
         let record = ApprovalRecord {
             format_version: APPROVAL_FORMAT_VERSION,
@@ -214,27 +224,12 @@ impl KeyStore {
         }
     }
 
-    /// Returns the epoch of the validator's last block, and the network clock at that block. Block
-    /// time itself lags behind the validators' clocks after they have stepped.
-    pub(super) fn read_last_block_time(&self) -> Result<Option<(u64, u64)>> {
-        let (directory, network) = (&self.config.data_directory, self.genesis.to_network());
-        if !directory.try_exists()? {
-            return Ok(None);
-        }
-        let chunk = open_reader(FileDisk::open_read_only(directory)?, &network)
-            .and_then(|reader| reader.read_chunk(reader.get_height(), 0))
-            .with_context(|| format!("cannot read the last block in {}", directory.display()))?;
-        Ok(chunk.map(|chunk| {
-            let header = chunk.certified.header;
-            let clock = ClockState::decode(&network, &chunk.lane_indexes);
-            (
-                header.view.get_epoch(),
-                clock.get_network_clock_ms(header.timestamp_ms),
-            )
-        }))
+    pub(super) fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {
+        let handover = self.read_latest_handover()?;
+        Ok(get_configuration(&self.genesis, handover.as_deref()))
     }
 
-    pub(super) fn read_latest_configuration(&self) -> Result<Arc<Configuration>> {
+    pub(super) fn read_latest_handover(&self) -> Result<Option<Arc<Handover>>> {
         let directory = &self.config.data_directory;
         let records = if directory.try_exists()? {
             read_epochs(
@@ -245,12 +240,8 @@ impl KeyStore {
         } else {
             Vec::new()
         };
-        let handover = (records.iter().filter_map(EpochRecord::get_handover))
-            .max_by_key(|handover| handover.get_epoch());
-        Ok(get_configuration(
-            &self.genesis,
-            handover.map(|handover| &**handover),
-        ))
+        self.verifier.add_stored_handovers(&records)?;
+        Ok(EpochRecord::list_handovers(&records).pop())
     }
 }
 

@@ -4,26 +4,23 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use morrow_dkg::{ChangeFile, ProposedChange, ResharingCard};
+use morrow_dkg::{ChangeCard, ChangeFile, ProposalError, ProposedChange};
 use morrow_keys::create_public_file;
-use morrow_types::{Change, EpochMember, LanePolicy, MemberId};
+use morrow_types::{Change, EpochMember, LanePolicy, MemberCards, MemberId};
 
+use super::EpochSource;
 use super::change_file::CHANGE_FILE_NAME;
-use super::description::format_members;
 use super::history::check_history;
-use super::network::{RunningNetwork, get_configuration};
+use super::network::get_configuration;
 use crate::InvalidArgument;
 use crate::files::{format_json, load_json};
-use crate::report::describe_tolerance;
 
 /// The differences from the current configuration.
 pub struct ChangeRequest {
-    /// The card of every next member, or none to keep the members and the shares.
+    /// The cards of the next members that are present, or none to keep the members and the key.
     pub card_paths: Vec<PathBuf>,
     /// The members that leave.
     pub removed_members: Vec<MemberId>,
-    /// Whether up to f next members may lack a fresh card.
-    pub allows_absent_members: bool,
     /// Whether the members that leave may be the only ones that store old blocks.
     pub allows_history_loss: bool,
     /// The earliest time of the handover.
@@ -50,7 +47,7 @@ pub struct Settings {
 
 /// Writes the change that `request` makes to the network's current configuration to `channel`.
 pub fn propose_change(
-    network: &RunningNetwork,
+    source: &EpochSource,
     channel: &Path,
     request: &ChangeRequest,
 ) -> Result<ProposedChange> {
@@ -59,21 +56,24 @@ pub fn propose_change(
         .iter()
         .map(|path| load_card(path))
         .collect::<Result<_>>()?;
-    let parent = network.fetch_handover()?;
-    let current = get_configuration(&network.genesis, parent.as_deref());
+    let parent = source.fetch_handover()?;
+    let current = get_configuration(source.get_genesis(), parent.as_deref());
     let mut change = current.create_change();
     for &id in &request.removed_members {
         find_member(&mut change, id.0).context("invalid --remove")?;
         change.members.retain(|member| member.id != id);
     }
     for (card, path) in cards.iter().zip(&request.card_paths) {
-        // An older card must not restore replaced keys, or readmit a departed member.
-        if card.is_fresh(&current) {
-            apply_card(&mut change, card)
-                .with_context(|| format!("cannot use {}", path.display()))?;
-        }
+        // An older card could restore replaced keys, or readmit a departed member.
+        ensure!(
+            card.is_fresh(&current),
+            ProposalError::OutdatedCard(card.keys.name.clone())
+        );
+        apply_card(&mut change, card).with_context(|| format!("cannot use {}", path.display()))?;
     }
-    change.replaces_shares = !cards.is_empty();
+    if !cards.is_empty() {
+        change.set_fresh_key(select_member_cards(&current.change, &change, &cards)?);
+    }
     request.settings.apply_settings(&mut change)?;
     ensure!(
         change != current.create_change(),
@@ -96,17 +96,10 @@ pub fn propose_change(
         cards,
     };
     let text = format_json(&file)?;
-    let proposed = file.verify(&network.genesis, &network.verifier)?;
-    proposed.check_new_keys()?;
-    proposed.check_absent_members(&[])?;
-    let absent = proposed.list_absent_members();
-    ensure!(
-        absent.is_empty() || request.allows_absent_members,
-        "no fresh card from {}. --allow-absent proceeds, but {}",
-        format_members(&absent),
-        describe_tolerance(proposed.change.members.len(), absent.len())
-    );
-    if !request.allows_history_loss {
+    let proposed = file.verify(source.get_genesis(), source.get_verifier())?;
+    if let EpochSource::Network(network) = source
+        && !request.allows_history_loss
+    {
         check_history(
             network,
             &current.change,
@@ -145,13 +138,38 @@ impl Settings {
     }
 }
 
-fn load_card(path: &Path) -> Result<ResharingCard> {
-    load_json(path, "card", |card: ResharingCard| {
+fn load_card(path: &Path) -> Result<ChangeCard> {
+    load_json(path, "card", |fields: serde_json::Value| {
+        ensure!(
+            fields.get("sharing").is_none(),
+            "an earlier release wrote it for a resharing; its member must write a new card"
+        );
+        Ok(())
+    })?;
+    load_json(path, "card", |card: ChangeCard| {
         Ok(card.validate().map(|()| card)?)
     })
 }
 
-fn apply_card(change: &mut Change, card: &ResharingCard) -> Result<()> {
+/// Returns each next member's fresh cards, or else those that follow from `current`.
+fn select_member_cards(
+    current: &Change,
+    next: &Change,
+    cards: &[ChangeCard],
+) -> Result<Vec<MemberCards>, ProposalError> {
+    let select_cards = |member: &EpochMember| match cards
+        .iter()
+        .find(|card| card.keys.identity == member.identity)
+    {
+        Some(card) => Ok(card.to_member_cards()?),
+        None => (current.find_cards(member.id))
+            .map(MemberCards::to_absent_successor)
+            .ok_or(ProposalError::MissingCard(member.id)),
+    };
+    next.members.iter().map(select_cards).collect()
+}
+
+fn apply_card(change: &mut Change, card: &ChangeCard) -> Result<()> {
     let create_member = |id, lane| EpochMember {
         id,
         name: card.keys.name.clone(),

@@ -102,15 +102,10 @@ pub(super) fn describe_skip_list(
         .into_iter()
         .map(find_member)
         .collect::<Result<_>>()?;
-    let mut absent = proposed.list_absent_members();
-    absent.retain(|member| !skipped.contains(&member.id));
-    let (count, limit) = (
-        members.len() + absent.len(),
-        get_fault_count(next.members.len()),
-    );
+    let (count, limit) = (members.len(), get_fault_count(next.members.len()));
     ensure!(
         count <= limit,
-        "{count} of the next members would be skipped or have no fresh card, above the limit of f = {limit}"
+        "{count} of the next members would be skipped, above the limit of f = {limit}"
     );
     Ok(format!(
         "Skipping {} counts toward f: {}.",

@@ -163,7 +163,9 @@ impl EpochManager {
         if epoch.erased_with_share.replace(has_share) != Some(has_share) {
             let keyring = Arc::clone(&self.setup.keyring);
             let configuration = Arc::clone(&epoch.configuration);
+            let table = self.setup.log_verifier.get_table();
             self.start_job(Priority::Keys, move |_| {
+                keyring.store_group_keys(&table);
                 keyring.erase_retired_keys(&configuration);
                 ChangeOutcome::KeysErased
             });

@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use morrow_crypto::SigningKey;
-use morrow_dkg::{CardState, ShareStatus};
 use morrow_keys::ValidatorKeys;
 use morrow_types::{Configuration, EpochMember, MemberId};
 use rustix::fs::{Access, access};
 
-use super::cards::{get_card_directory, list_card_files, list_unfinished_cards};
+use super::cards::{get_card_directory, list_card_files};
 use super::shares::{
     KEY_FILE_NAME, get_epochs_directory, get_genesis_marker_path, list_share_directories,
     read_configuration, read_first_epoch, require_configuration,
@@ -35,6 +34,15 @@ const TEMPORARY_FILE_PREFIX: &[u8] = b".tmp";
 const SECRET_PREFIX: &[u8] = b"morrow-";
 /// A running command may still be writing a file that was modified more recently.
 const MAX_WRITE_DURATION: Duration = Duration::from_secs(60);
+
+/// Whether a member holds its share of the current configuration.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ShareStatus {
+    Held,
+    /// The member was skipped, or its key file does not load.
+    Missing,
+    NotMember,
+}
 
 /// Fails unless this process may delete every secret in the key directory.
 pub fn check_write_access(config: &Config) -> Result<()> {
@@ -56,7 +64,7 @@ pub fn check_write_access(config: &Config) -> Result<()> {
     for directory in directories.iter().filter(|directory| directory.exists()) {
         access(directory, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK).with_context(|| {
             format!(
-                "cannot write to {}, so a retired share could not be erased, and this validator will not prepare for a resharing; move key_file to a directory that the validator's user owns",
+                "cannot write to {}, so a retired share could not be erased, and this validator will not prepare for a new group key; move key_file to a directory that the validator's user owns",
                 directory.display()
             )
         })?;
@@ -80,9 +88,7 @@ pub fn erase_retired_secrets(
         (Some(_), Some(share)) => {
             (share.check_file(config))
                 .context("the current share would not load after a restart")?;
-            ShareStatus::Held {
-                first_epoch: share.configuration.change.epoch,
-            }
+            ShareStatus::Held
         }
         (Some(entry), None) => {
             if keys.find_identity(entry.identity).is_none() || may_store_share(config, current)? {
@@ -99,7 +105,7 @@ pub fn erase_retired_secrets(
         Some(share) => read_first_epoch(&share.path.with_file_name(""))?.is_some(),
         None => current.change.has_departed(member),
     };
-    let card_result = erase_cards(config, current, status);
+    let card_result = erase_cards(config, current, member, status);
     let mut failed_paths = Vec::new();
     let relocated_result = erase_relocated_shares(config, current, keys, &mut failed_paths);
     let mut result = card_result.and(relocated_result).and(erase_later_shares(
@@ -123,12 +129,12 @@ pub fn erase_retired_secrets(
         .and(finish_erasures(config))
         .and(erase_temporary_files(config))?;
     match status {
-        ShareStatus::Missing => list_deferred_secrets(config, current),
+        ShareStatus::Missing => list_deferred_secrets(config),
         _ => Ok(Vec::new()),
     }
 }
 
-/// The operator chooses `key_file`, and may have put other keys there since the first resharing.
+/// The operator chooses `key_file`, and may have put other keys there since the first change.
 fn erase_genesis_share(config: &Config, genesis: &Arc<Configuration>) -> Result<()> {
     let path = &config.key_file;
     if matches!(path.try_exists(), Ok(false)) {
@@ -206,12 +212,12 @@ fn retain_identity(config: &Config, entry: &EpochMember, keys: &mut MemberKeys) 
     Ok(())
 }
 
-fn list_deferred_secrets(config: &Config, current: &Configuration) -> Result<Vec<PathBuf>> {
-    let mut cards = list_unfinished_cards(config)?;
-    cards.retain(|card| card.state.is_retired(current, ShareStatus::NotMember));
+fn list_deferred_secrets(config: &Config) -> Result<Vec<PathBuf>> {
+    let mut cards = list_card_files(config)?;
+    cards.retain(|card| card.get_encryption_key().is_none());
     let mut paths = list_share_directories(config)?;
     paths.retain(|directory| matches!(read_configuration(directory), Ok(None)));
-    paths.extend(cards.into_iter().map(|card| card.path));
+    paths.extend(cards.iter().map(|card| card.get_path().into()));
     Ok(paths)
 }
 
@@ -239,24 +245,15 @@ fn erase_temporary_files(config: &Config) -> Result<()> {
     })
 }
 
-fn erase_cards(config: &Config, current: &Configuration, status: ShareStatus) -> Result<()> {
-    for card in list_card_files(config)? {
-        // A card that no longer unseals must still be erased.
-        if card.state.is_retired(current, status)
-            && let Err(error) = card.record_earlier_use(config)
-        {
-            tracing::warn!("cannot record the use of a card: {error:#}");
-        }
-    }
-    let mut cards = list_unfinished_cards(config)?;
-    cards.retain(|card| match card.state {
-        // A restored copy does not show whether the card has served a change of its epoch.
-        CardState::Unused { epoch } if card.is_ordinary() && status != ShareStatus::Missing => {
-            epoch < current.change.epoch
-        }
-        _ => card.state.is_retired(current, status),
-    });
-    process_all(cards, |card| delete_secret(&card.path))
+fn erase_cards(
+    config: &Config,
+    current: &Configuration,
+    member: MemberId,
+    status: ShareStatus,
+) -> Result<()> {
+    let mut cards = list_card_files(config)?;
+    cards.retain(|card| card.is_retired(&current.change, member, status == ShareStatus::Missing));
+    process_all(cards, |card| delete_secret(card.get_path()))
 }
 
 fn erase_later_shares(
@@ -276,9 +273,7 @@ fn erase_later_shares(
             read_configuration(&directory)?,
             read_first_epoch(&directory)?,
         ) {
-            (Some(configuration), _) => {
-                CardState::Finished(configuration).is_retired(current, status)
-            }
+            (Some(configuration), _) => current.retires_sharing(&configuration),
             (None, _) if status == ShareStatus::Missing => false,
             // The current share has just loaded with its configuration, so this is another one.
             (None, Some(epoch)) if has_key_file => epoch <= current.change.epoch,

@@ -12,7 +12,7 @@ use morrow_keys::{GENESIS_SHARE_LABEL, ValidatorKeys, create_public_file};
 use morrow_storage::create_directory;
 use morrow_types::{Configuration, MemberId, read_text_file};
 
-use super::cards::list_unfinished_cards;
+use super::cards::list_card_files;
 use super::{StoredIdentity, list_directory, process_all};
 use crate::{Config, read_secret_file};
 
@@ -41,7 +41,7 @@ pub struct MemberKeys {
     pub shares: Vec<StoredShare>,
     /// Present while the member lacks its current share.
     pub identity: Option<StoredIdentity>,
-    /// By the path of an unfinished card. A member that is skipped before its `finish` has its new
+    /// By the path of a card. A member that is skipped before its `finish` has its new
     /// identity key nowhere else.
     pub(super) card_identities: BTreeMap<PathBuf, SigningKey>,
 }
@@ -147,11 +147,11 @@ impl MemberKeys {
         }))
     }
 
-    /// Adds the identity key of every unfinished card, and returns the first error.
+    /// Adds the identity key of every card, and returns the first error.
     pub(super) fn load_card_identities(&mut self, config: &Config) -> Result<()> {
-        process_all(list_unfinished_cards(config)?, |card| {
-            if let Entry::Vacant(entry) = self.card_identities.entry(card.path.clone()) {
-                entry.insert(card.read_identity(config)?);
+        process_all(list_card_files(config)?, |card| {
+            if let Entry::Vacant(entry) = self.card_identities.entry(card.get_path().into()) {
+                entry.insert(card.read_secret(config)?.identity);
             }
             Ok(())
         })

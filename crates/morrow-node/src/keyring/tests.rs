@@ -3,9 +3,8 @@
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use morrow_crypto::SigningKey;
-use morrow_dkg::{CardState, MemberSecret};
-use morrow_keys::{SealingConfig, ValidatorKeys, create_secret_file};
-use morrow_types::Parameters;
+use morrow_keys::{SealingConfig, ValidatorKeys};
+use morrow_types::{MemberCards, Parameters};
 use tempfile::TempDir;
 
 use super::*;
@@ -57,11 +56,11 @@ impl KeyDirectory {
         let mut configuration = Configuration::from_genesis(&deal_keys(epoch).0);
         configuration.change.network = self.genesis.to_network().id;
         configuration.change.epoch = epoch.into();
-        configuration.change.replaces_shares = true;
+        configuration.change.set_fresh_key(Vec::new());
         configuration
     }
 
-    /// Returns a resharing in which member 0 keeps its identity key of the previous epoch.
+    /// Returns a change in which member 0 keeps its identity key of the previous epoch.
     fn create_missed_configuration(&self, epoch: u8) -> Configuration {
         let mut configuration = self.create_configuration(epoch);
         configuration.change.members[0].identity = deal_keys(epoch - 1).1.identity.public_key();
@@ -74,11 +73,10 @@ impl KeyDirectory {
         (configuration, path)
     }
 
-    fn save_card(&self, state: CardState, identity: &SigningKey) -> CardFile {
-        let secret = MemberSecret::from_bytes(identity.to_seed().into());
-        let path = get_card_path(&self.config, &state, &secret.derive_encryption_keys());
-        create_secret_file(&path, secret.format_line().repeat(2)).unwrap();
-        CardFile { path, state }
+    fn save_card(&self, epoch: u64, identity: &SigningKey) -> CardFile {
+        CardSecret::generate(identity.clone())
+            .save(&self.config, epoch)
+            .unwrap()
     }
 
     /// Deleting the returned file restores the wrapping key.
@@ -97,11 +95,6 @@ impl KeyDirectory {
         assert_eq!(stored.key.public_key(), current.change.members[0].identity);
     }
 }
-
-const BOUND_STATE: CardState = CardState::Bound {
-    epoch: 1,
-    change: Digest::ZERO,
-};
 
 #[test]
 fn lost_wrapping_key_or_configuration_ends_the_preparation() {
@@ -178,10 +171,10 @@ fn retained_identity_is_replaced_by_the_current_one() {
 fn identity_that_only_a_card_holds_is_retained() {
     let directory = KeyDirectory::create();
     let keyring = directory.load_keyring();
-    let card = directory.save_card(BOUND_STATE, &deal_keys(1).1.identity);
+    let card = directory.save_card(0, &deal_keys(1).1.identity);
     let current = directory.create_missed_configuration(2);
     keyring.erase_retired_keys(&current);
-    assert!(!card.path.exists());
+    assert!(!card.get_path().exists());
     directory.assert_retained_identity(&current);
 }
 
@@ -210,8 +203,9 @@ fn shares_and_cards_of_another_network_are_not_erased() {
             MemberKeys::reserve_directory(&directory.config, directory.genesis.to_network().id)
                 .unwrap();
             directory
-                .save_card(BOUND_STATE, &deal_keys(1).1.identity)
-                .path
+                .save_card(0, &deal_keys(1).1.identity)
+                .get_path()
+                .into()
         };
         let (mut config, (genesis, keys)) = (directory.config.clone(), deal_keys(9));
         config.key_file.set_file_name("other.key");
@@ -219,6 +213,7 @@ fn shares_and_cards_of_another_network_are_not_erased() {
         let keyring = FileKeyring::load(&config, &genesis).unwrap();
         let mut current = Configuration::from_genesis(&genesis);
         current.change = current.create_change();
+        current.change.set_fresh_key(Vec::new());
         keyring.erase_retired_keys(&current);
         assert!(path.exists() && keyring.check_files().is_err());
     }
@@ -238,18 +233,38 @@ fn key_file_is_erased_only_if_it_holds_the_share_of_genesis() {
 }
 
 #[test]
-fn ordinary_cards_of_release_0_2_are_erased_by_any_change() {
-    let directory = KeyDirectory::create();
-    let paths = ["card-0.key", "card-0-new.key", "card-0-spare.key"].map(|name| {
-        let card = directory.save_card(CardState::Unused { epoch: 0 }, &deal_keys(0).1.identity);
-        let path = card.path.with_file_name(name);
-        fs::rename(card.path, &path).unwrap();
-        path
-    });
-    let mut current = Configuration::from_genesis(&directory.genesis);
-    current.change = current.create_change();
-    directory.load_keyring().erase_retired_keys(&current);
-    assert_eq!(paths.map(|path| path.exists()), [false, false, true]);
+fn cards_of_resharings_stay_only_while_they_may_yield_a_missing_share() {
+    let used_name = format!("used-1-{}.key", Digest::ZERO);
+    let names = [
+        "card-0.key",
+        "card-0-new.key",
+        "card-0-spare.key",
+        "card-0-0123456789abcdef.key",
+        "card-0-0123456789abcdef-ordinary.key",
+        &used_name,
+    ];
+    for (has_share, has_fresh_key, is_kept) in [
+        (true, false, false),
+        (false, false, true),
+        (false, true, false),
+    ] {
+        let directory = KeyDirectory::create();
+        let paths = names.map(|name| {
+            let card = directory.save_card(0, &deal_keys(0).1.identity);
+            let path = card.get_path().with_file_name(name);
+            fs::rename(card.get_path(), &path).unwrap();
+            path
+        });
+        let mut current = directory.create_missed_configuration(1);
+        current.change.key.take_if(|_| !has_fresh_key);
+        if has_share {
+            current.threshold = directory.genesis.threshold.clone();
+        }
+        let keyring = directory.load_keyring();
+        keyring.erase_retired_keys(&current);
+        assert_eq!(paths.map(|path| path.exists()), [is_kept; 6]);
+        assert_eq!(keyring.has_retired_keys(), is_kept);
+    }
 }
 
 #[test]
@@ -274,22 +289,24 @@ fn share_that_is_linked_with_key_file_is_erased_only_once_it_is_retired() {
 }
 
 #[test]
-fn copy_of_a_card_that_release_0_3_used_is_erased_before_and_after_the_cancellation() {
-    for is_finished in [false, true] {
-        let (directory, identity) = (KeyDirectory::create(), deal_keys(0).1.identity);
-        let state = if is_finished {
-            CardState::Finished(directory.save_share(1).0.into())
-        } else {
-            BOUND_STATE
-        };
-        directory.save_card(state, &identity);
-        let mut current = Configuration::from_genesis(&directory.genesis);
+fn only_recorded_cards_and_those_of_the_current_key_stay_also_after_a_restore() {
+    let (directory, identity) = (KeyDirectory::create(), deal_keys(1).1.identity);
+    let files = [1, 1, 1, 2].map(|epoch| directory.save_card(epoch, &identity));
+    let mut current = directory.create_missed_configuration(2);
+    current.change.set_fresh_key(vec![MemberCards {
+        current: files[0].get_encryption_key().unwrap(),
+        next: files[1].get_encryption_key().unwrap(),
+    }]);
+    let backup = files[2].read_secret(&directory.config).unwrap();
+    // The second pass follows a change that keeps the key, as a cancellation does.
+    for _ in 0..2 {
+        backup.save(&directory.config, 1).unwrap();
+        directory.load_keyring().erase_retired_keys(&current);
+        assert_eq!(
+            files.each_ref().map(|file| file.get_path().exists()),
+            [true, true, false, true]
+        );
         current.change = current.create_change();
-        for _ in 0..2 {
-            let copy = directory.save_card(CardState::Unused { epoch: 0 }, &identity);
-            directory.load_keyring().erase_retired_keys(&current);
-            assert!(!copy.path.exists());
-        }
     }
 }
 

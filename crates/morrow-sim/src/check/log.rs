@@ -161,7 +161,7 @@ impl<'a> LogChecker<'a> {
         self.block_time_ms = self.block_time_ms.max(header.timestamp_ms);
         if let Err(error) = block
             .certified
-            .verify(&self.keys.network, &*self.keys.strict_verifier)
+            .verify(&self.keys.network, &*self.keys.log_verifier)
         {
             violations.add(now, Check::InvalidDurabilityCertificate, error.to_string());
         }

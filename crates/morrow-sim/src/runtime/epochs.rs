@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use morrow_core::{PackageStatus, PeerTable, elect_committee};
+use morrow_crypto::PublicShare;
 use morrow_types::{
     AdminSignature, Change, Configuration, Envelope, EpochMember, Handover, Height, LanePolicy,
-    LogHeader, MemberId, Message, Network, Package, SkipList, ValidatorIndex, View,
+    LogHeader, MemberCards, MemberId, Message, Network, Package, SkipList, ValidatorIndex, View,
     get_fault_count,
 };
 
@@ -26,6 +27,12 @@ const SUBMISSION_LEAD: Micros = 2 * SECOND;
 const LATE_SHARE_DELAY: Micros = SECOND;
 /// How long operators wait for a handover before they skip the faulty members that block it.
 const SKIP_DELAY: Micros = 2 * SECOND;
+
+/// The dealer that stands in for the ceremony encrypts no share.
+const UNUSED_CARDS: MemberCards = MemberCards {
+    current: PublicShare([0; 48]),
+    next: PublicShare([0; 48]),
+};
 
 pub(super) struct Epochs {
     pub ceremonies: Ceremonies,
@@ -163,6 +170,7 @@ impl<'a> World<'a, '_> {
     pub(super) fn observe_handover(&mut self, handover: &Handover) {
         if handover.get_epoch() == self.epochs.configurations.len() as u64 {
             self.check_preparation(&handover.configuration.change);
+            (self.epochs.ceremonies).record_handover(self.epochs.get_latest(), handover);
             self.epochs
                 .configurations
                 .push(handover.configuration.clone());
@@ -191,6 +199,7 @@ impl<'a> World<'a, '_> {
             }
             stabilization = stabilization.max(self.epochs.upgraded_at);
             self.epochs.handovers.push(Arc::new(handover.clone()));
+            self.keys.enter_epoch(handover, &secrets);
             self.checkers.enter_epoch(&network, secrets, stabilization);
             self.counters.handovers += 1;
             self.announce_epoch_to_clients();
@@ -314,7 +323,6 @@ impl<'a> World<'a, '_> {
         let (current, identities) = (self.epochs.get_latest(), &self.keys.identities);
         let mut change = current.create_change();
         change.activation_ms = to_unix_ms(scheduled.at_ms * MILLISECOND) + variant;
-        change.replaces_shares = !scheduled.keeps_shares;
         change
             .members
             .retain(|member| !scheduled.removed.contains(&member.id.0));
@@ -333,7 +341,8 @@ impl<'a> World<'a, '_> {
         for member in &mut change.members {
             member.lane.max_bytes_per_second = scheduled.max_lane_bytes_per_second;
         }
-        let sharing_seed = if change.replaces_shares {
+        let key_seed = if !scheduled.keeps_shares {
+            change.set_fresh_key(vec![UNUSED_CARDS; change.members.len()]);
             Some(derive_seed(
                 self.scenario.seed,
                 "sharing",
@@ -343,9 +352,9 @@ impl<'a> World<'a, '_> {
             self.epochs
                 .ceremonies
                 .get_secrets(|other| other == &**current)
-                .sharing_seed
+                .key_seed
         };
-        let secrets = (self.keys.deal_epoch)(change, sharing_seed);
+        let secrets = (self.keys.deal_epoch)(change, key_seed);
         let configuration = secrets.configuration.clone();
         self.epochs
             .ceremonies

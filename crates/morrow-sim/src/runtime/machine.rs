@@ -11,6 +11,7 @@ use super::World;
 use crate::boundary_attack::BoundaryAttacker;
 use crate::ceremonies::MemberKeyring;
 use crate::random::derive_seed;
+use crate::retired_key_attack::RetiredKeyAttacker;
 use crate::scenario::Role;
 use crate::twin::Twin;
 use crate::weak_boundary::create_manager;
@@ -22,6 +23,16 @@ impl World<'_, '_> {
         let (scenario, state) = (self.scenario, &self.processes[usize::from(process)]);
         let start = u64::from(process) << 16 | u64::from(state.epoch);
         let log_verifier = self.keys.create_log_verifier(scenario.weaken);
+        if let Some(table) = self
+            .epochs
+            .ceremonies
+            .get_stored_table(MemberId::from_address(state.validator))
+            && scenario.weaken != Some(Weakening::ForgottenKeys)
+        {
+            log_verifier
+                .merge_table(&table)
+                .expect("a run has one sequence of keys");
+        }
         (log_verifier.add_stored_handovers(&restored.epochs))
             .expect("a validator stores only verified handovers");
         let mut setup = ManagerSetup {
@@ -53,7 +64,12 @@ impl World<'_, '_> {
         let mut machine: Box<dyn Machine> = match state.role {
             Role::Byzantine if !scenario.changes.is_empty() => {
                 let manager = EpochManager::new(setup, restored, now);
-                Box::new(BoundaryAttacker::new(manager, self.keys.genesis.clone()))
+                let attacker = Box::new(BoundaryAttacker::new(manager, self.keys.genesis.clone()));
+                Box::new(RetiredKeyAttacker::new(
+                    attacker,
+                    self.keys.network,
+                    self.epochs.ceremonies.clone(),
+                ))
             }
             _ => create_manager(scenario.weaken, setup, restored, now),
         };

@@ -2,16 +2,23 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::{Bls, Dealing, Digest, KeySet, ShareSigner, Signer, SigningKey, deal_keys};
+use morrow_crypto::{
+    Bls, Dealing, Digest, KeySet, PublicShare, ShareSigner, Signer, SigningKey, deal_keys,
+};
 use morrow_types::{
     AdminSignature, CertifiedHeader, Change, ChangeError, ClockState, Configuration,
     DEFAULT_DATA_BUDGET, EpochMember, EpochRecord, Evidence, EvidenceError, Genesis, Handover,
-    Height, LanePolicy, LaneSettings, LogHeader, MAX_EPOCH, MemberId, Package, Parameters,
-    SkipList, Subject, ValidatorIndex, View, Vote, encode, get_base_index, get_first_index,
-    get_index_epoch, hash_lane_indexes,
+    Height, LanePolicy, LaneSettings, LogHeader, MAX_EPOCH, MemberCards, MemberId, Package,
+    Parameters, SkipList, Subject, ValidatorIndex, View, Vote, encode, get_base_index,
+    get_first_index, get_index_epoch, hash_lane_indexes,
 };
 
 use crate::fixture::Fixture;
+
+const CARDS: MemberCards = MemberCards {
+    current: PublicShare([1; 48]),
+    next: PublicShare([2; 48]),
+};
 
 /// Member 4 replaces member 0, so that every index shifts.
 struct Replacement {
@@ -39,8 +46,9 @@ impl Replacement {
             admin_key: identity,
             lane: LanePolicy::default(),
         });
-        (change.next_member_id, change.replaces_shares) = (MemberId(5), true);
-        let dealing = deal_keys::<Bls>(4, 3, [1; 32]).reshare_keys::<Bls>(4, 3, [2; 32]);
+        change.next_member_id = MemberId(5);
+        change.set_fresh_key(vec![CARDS; 4]);
+        let dealing = deal_keys::<Bls>(4, 3, [2; 32]);
         let next = Configuration {
             change,
             threshold: dealing.public.clone(),
@@ -129,14 +137,27 @@ fn package_needs_a_quorum_of_distinct_signers_from_each_epoch() {
 #[test]
 fn quorum_cannot_approve_a_change_that_breaks_a_rule() {
     let replacement = Replacement::new();
-    let cases: [Case<Change>; 14] = [
+    let cases: [Case<Change>; 18] = [
         (
             |change| change.set_data_budget(0),
             "data_budget_bytes_per_second is 0",
         ),
+        (|change| change.format_version = 1, "format_version is 1"),
         (
-            |change| change.data_budget_bytes_per_second = Some(1 << 20),
-            "format_version is 1",
+            |change| change.data_budget_bytes_per_second = None,
+            "no data_budget",
+        ),
+        (
+            |change| (change.key, change.format_version) = (None, 2),
+            "is a resharing",
+        ),
+        (
+            |change| change.key.as_mut().unwrap().first_epoch = 0,
+            "key.first_epoch is 0",
+        ),
+        (
+            |change| change.set_fresh_key(vec![CARDS; 3]),
+            "card count is 3",
         ),
         (|change| change.parent = Digest::ZERO, "parent"),
         (|change| change.network = Digest::ZERO, "network"),
@@ -151,7 +172,7 @@ fn quorum_cannot_approve_a_change_that_breaks_a_rule() {
         (|change| change.protocol_version = 2, "protocol_version"),
         (
             |change| change.replaces_shares = false,
-            "`reshares` must be true",
+            "needs a fresh group key",
         ),
         (|change| change.members.swap(0, 1), "member id 1"),
         (|change| change.members[3].id = MemberId(5), "member id 5"),
@@ -178,9 +199,9 @@ fn quorum_cannot_approve_a_change_that_breaks_a_rule() {
         replacement.assert_refused(&replacement.sign_package(next), expected);
     }
     for (threshold, expected) in [
-        (deal_keys::<Bls>(4, 3, [9; 32]).public, "group key"),
+        (load_resharing().threshold, "has the current one"),
         (deal_keys::<Bls>(4, 2, [1; 32]).public, "threshold is 2"),
-        (replacement.current.threshold.clone(), "must differ"),
+        (replacement.current.threshold.clone(), "has the current one"),
     ] {
         let change = replacement.next.change.clone();
         replacement.assert_refused(
@@ -239,6 +260,7 @@ fn growth_must_keep_a_correct_holder_of_every_block() {
             ..change.members[3].clone()
         });
         change.next_member_id = change.next_member_id.plus(1);
+        change.set_fresh_key(vec![CARDS; change.members.len()]);
         current.validate_change(&change)
     });
     let error = ChangeError::TooFewBlockHolders {
@@ -380,13 +402,50 @@ fn handover_binds_its_configuration_and_its_lanes() {
 }
 
 /// The Python client's tests decode the same file.
+const RESHARING_BYTES: &[u8] = include_bytes!("../configuration-v1.bin");
+
+fn load_resharing() -> Configuration {
+    borsh::from_slice(RESHARING_BYTES).unwrap()
+}
+
 #[test]
-fn configuration_has_the_pinned_encoding() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/configuration-v1.bin");
+fn resharing_has_the_pinned_encoding() {
+    let Replacement { current, next, .. } = Replacement::new();
+    let resharing = load_resharing();
+    let expected = Change {
+        format_version: 1,
+        data_budget_bytes_per_second: None,
+        key: None,
+        ..next.change
+    };
+    assert_eq!(resharing.change, expected);
     assert_eq!(
-        encode(&Replacement::new().next),
-        std::fs::read(path).unwrap()
+        resharing.threshold.get_group_key(),
+        current.threshold.get_group_key()
     );
+    assert_eq!(encode(&resharing), RESHARING_BYTES);
+}
+
+#[test]
+fn change_of_parameters_keeps_the_key_and_the_cards() {
+    let mut replacement = Replacement::new();
+    replacement.current = replacement.next.clone();
+    let mut next = replacement.current.clone();
+    next.change = next.create_change();
+    next.change.protocol_version += 1;
+    assert_eq!(
+        replacement
+            .sign_package(next.clone())
+            .verify(&replacement.current),
+        Ok(())
+    );
+    next.threshold = deal_keys::<Bls>(4, 3, [9; 32]).public;
+    replacement.assert_refused(
+        &replacement.sign_package(next.clone()),
+        "other threshold keys",
+    );
+    next.change.key.as_mut().unwrap().cards[0].next = CARDS.current;
+    replacement.assert_refused(&replacement.sign_package(next), "needs a fresh group key");
 }
 
 #[test]

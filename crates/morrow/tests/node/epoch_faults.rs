@@ -183,7 +183,7 @@ async fn identity_of_an_unsubmitted_change_receives_no_batch() {
     operators.identities[3] = SigningKey::from_seed([6; 32]);
     let mut change = operators.current.create_change();
     change.members[3].identity = operators.identities[3].public_key();
-    let (configuration, keys) = operators.reshare_keys(change);
+    let (configuration, keys) = operators.deal_fresh_key(change);
     let network = &mut operators.network;
     for id in [0, 3] {
         network.stop_validator(id, Signal::TERM);

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use morrow_api::Node;
 use morrow_client::{Connector, Lookup, Outcome, get_unix_ms};
 use morrow_crypto::{Bls, SigningKey, deal_keys};
+use morrow_dkg::MemberSecret;
 use morrow_keys::ValidatorKeys;
 use morrow_node::{Config, initialize_data_directory, save_epoch_keys, write_validator_directory};
 use morrow_types::{
-    AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberId, Package,
-    Receipt, SkipList,
+    AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberCards, MemberId,
+    Package, Receipt, SkipList,
 };
 use rustix::process::Signal;
 
@@ -55,10 +56,16 @@ impl Operators {
     }
 
     /// Returns the configuration of `change`, and its keys by validator index.
-    pub fn reshare_keys(&self, mut change: Change) -> (Arc<Configuration>, Vec<ValidatorKeys>) {
-        change.replaces_shares = true;
-        let dealing =
-            deal_keys::<Bls>(4, 3, GENESIS_SEED).reshare_keys::<Bls>(4, 3, rand::random());
+    pub fn deal_fresh_key(&self, mut change: Change) -> (Arc<Configuration>, Vec<ValidatorKeys>) {
+        let card = MemberSecret::generate().derive_encryption_key();
+        change.set_fresh_key(vec![
+            MemberCards {
+                current: card,
+                next: card
+            };
+            4
+        ]);
+        let dealing = deal_keys::<Bls>(4, 3, rand::random());
         let keys = change
             .members
             .iter()
@@ -161,7 +168,7 @@ impl Operators {
             lane: LanePolicy::default(),
         });
         change.next_member_id = MemberId(5);
-        let (configuration, keys) = self.reshare_keys(change);
+        let (configuration, keys) = self.deal_fresh_key(change);
         let network = &mut self.network;
         for id in 1..JOINER {
             save_epoch_keys(&load_config(network, id), &configuration, &keys[id - 1]).unwrap();
@@ -329,7 +336,7 @@ async fn new_identity_late_share_and_lost_disk_all_end_in_service() {
     let mut change = operators.current.create_change();
     operators.identities[1] = SigningKey::from_seed([11; 32]);
     change.members[0].identity = operators.identities[1].public_key();
-    let (configuration, keys) = operators.reshare_keys(change);
+    let (configuration, keys) = operators.deal_fresh_key(change);
     for id in [1, 3, JOINER] {
         save_epoch_keys(
             &load_config(&operators.network, id),

@@ -22,9 +22,10 @@ pub(crate) fn check_lane_order(
         proposal: header.proposal,
     };
     let statement = subject.to_certificate_statement(&keys.network);
-    let seed = keys
-        .dealing
-        .sign(&statement.seed.expect("a notarization has a seed"));
+    let seed = keys.sign_in_epoch(
+        header.view.get_epoch(),
+        &statement.seed.expect("a notarization has a seed"),
+    );
     let mut lanes: Vec<_> = block
         .body
         .parts

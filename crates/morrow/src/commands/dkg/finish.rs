@@ -9,7 +9,7 @@ use crate::output::print_line;
 
 /// Write this member's genesis, config, key file and data directory
 ///
-/// It moves the ceremony's secret into the key file, which the validator erases at the first resharing.
+/// It moves the ceremony's secret into the key file, which the validator erases with the first group key.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The member's private directory

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use morrow_ceremony::reconfigure::{
-    Approver, KeyStore, approve_change, describe_change, load_pending_change,
+    Approver, KeyStore, approve_change, describe_change, load_change, load_pending_change,
 };
 use morrow_crypto::Digest;
 use morrow_types::MemberId;
@@ -29,9 +29,12 @@ pub struct Arguments {
     /// The validator's configuration file
     #[arg(long, value_name = "FILE", required_unless_present = "member")]
     config: Option<PathBuf>,
-    /// The member's id, on a machine without the validator's files. Its `step` then needs --digest
+    /// The member's id, on a machine without the validator's files
     #[arg(long, value_name = "ID", conflicts_with = "config", value_parser = parse_member_id)]
     member: Option<MemberId>,
+    /// Ask no validator whether the change is pending, for the fresh key of `morrow recover`
+    #[arg(long, group = "addresses")]
+    offline: bool,
     #[command(flatten)]
     signer: SignerArguments,
     #[command(flatten)]
@@ -39,7 +42,12 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let proposed = load_pending_change(&arguments.channel, &open_network(&arguments.connection)?)?;
+    let proposed = if arguments.offline {
+        let (genesis, verifier) = arguments.connection.load_genesis()?;
+        load_change(&arguments.channel, &genesis, &verifier)?
+    } else {
+        load_pending_change(&arguments.channel, &open_network(&arguments.connection)?)?
+    };
     print_line(describe_change(&proposed))?;
     let expected = (arguments.digest).ok_or_else(|| {
         UsageError(

@@ -12,7 +12,7 @@ use morrow_crypto::PublicKey;
 use morrow_types::MemberId;
 
 use super::admin_key::SignerArguments;
-use super::{open_network, parse_member_id};
+use super::{open_epoch_source, parse_member_id};
 use crate::client::connection::ConnectionArguments;
 use crate::output::print_line;
 use crate::output_file::OutputFormat;
@@ -25,7 +25,7 @@ const CARD_FORMAT: OutputFormat = OutputFormat {
 
 /// Write this member's card: the public keys with which it receives its next share
 ///
-/// Each run writes a card with a new secret, and a card serves one change only.
+/// Each run writes a card with new secrets. A card serves any attempt until the group key changes.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The validator's configuration file
@@ -40,9 +40,9 @@ pub struct Arguments {
     /// Where other validators connect [default: the member's entry in peer.addresses]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
-    /// Write a card that the other members keep, for a change in this member's absence
-    #[arg(long, conflicts_with = "new_identity")]
-    spare: bool,
+    /// Take the current epoch from the data directory, for the fresh key of `morrow recover`
+    #[arg(long, group = "addresses")]
+    offline: bool,
     /// Replace the identity key
     #[arg(long)]
     new_identity: bool,
@@ -59,30 +59,34 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let (store, network) = (
+    let (store, source) = (
         KeyStore::open(&arguments.config)?,
-        open_network(&arguments.connection)?,
+        open_epoch_source(
+            arguments.offline.then_some(&arguments.config),
+            &arguments.connection,
+        )?,
     );
     let request = CardRequest {
         name: arguments.name,
         address: arguments.address,
-        is_spare: arguments.spare,
         has_new_identity: arguments.new_identity,
         member: arguments.member,
         admin_key: arguments.admin_public_key,
-        nodes: arguments.connection.nodes.list_nodes()?,
+        nodes: (!arguments.offline)
+            .then(|| arguments.connection.nodes.list_nodes())
+            .transpose()?,
     };
     let signer = arguments.signer.load_signer()?;
-    let draft = CardDraft::create(&store, &network, request, &signer)?;
+    let draft = CardDraft::create(&store, &source, request, &signer)?;
     if let AdminSigner::External = signer {
-        let card = draft.store_secret()?;
+        let card = draft.store_secrets()?;
         return arguments.signer.report_outcome(SigningOutcome::Unsigned {
             key: card.admin_key,
             message: card.get_signed_bytes(),
         });
     }
     let mut file = CARD_FORMAT.create_file(&arguments.output)?;
-    let card = draft.store_secret()?;
+    let card = draft.store_secrets()?;
     file.write_all(format_json(&card)?.as_bytes())?;
     print_line(format_args!(
         "Wrote the card of {} to {}\nidentity key: {}\nadmin key: {}\nconfirmation code: {}",

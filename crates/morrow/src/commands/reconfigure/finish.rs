@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_ceremony::reconfigure::{KeyStore, finish_resharing};
+use morrow_ceremony::reconfigure::{KeyStore, finish_ceremony};
 
 use crate::output::print_line;
 
@@ -25,6 +25,6 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let store = KeyStore::open(&arguments.config)?;
-    let lines = finish_resharing(&store, &arguments.channel, arguments.nodes.as_deref())?;
+    let lines = finish_ceremony(&store, &arguments.channel, arguments.nodes.as_deref())?;
     lines.into_iter().try_for_each(print_line)
 }

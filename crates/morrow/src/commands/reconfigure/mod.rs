@@ -14,8 +14,10 @@ mod status;
 mod step;
 mod submit;
 
+use std::path::Path;
+
 use anyhow::Result;
-use morrow_ceremony::reconfigure::RunningNetwork;
+use morrow_ceremony::reconfigure::{EpochSource, KeyStore, RunningNetwork};
 use morrow_types::MemberId;
 
 pub(super) use self::admin_key::SignerArguments;
@@ -24,7 +26,7 @@ use crate::client::connection::ConnectionArguments;
 /// Change the members, keys or parameters of a running network
 ///
 /// Members write a `card`, anyone runs `propose`, and a quorum runs `approve`. If the change
-/// replaces the shares, every member runs `step` (repeatedly) and `finish`. The next members run
+/// replaces the group key, every next member runs `step` (repeatedly) and `finish`. The next members run
 /// `ready`, and anyone runs `submit`. The channel directory can travel by any means, trusted or not.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -71,6 +73,17 @@ fn open_network(connection: &ConnectionArguments) -> Result<RunningNetwork> {
         genesis,
         verifier,
         connectors: connection.nodes.get_connectors()?,
+    })
+}
+
+/// `offline_config` is the value of `--config`, if `--offline` is set.
+fn open_epoch_source(
+    offline_config: Option<&Path>,
+    connection: &ConnectionArguments,
+) -> Result<EpochSource> {
+    Ok(match offline_config {
+        Some(path) => EpochSource::DataDirectory(KeyStore::open(path)?.into()),
+        None => EpochSource::Network(open_network(connection)?.into()),
     })
 }
 

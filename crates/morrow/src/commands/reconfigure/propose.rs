@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use morrow_ceremony::reconfigure::{ChangeRequest, Settings, describe_change, propose_change};
 use morrow_types::MemberId;
 
-use super::{open_network, parse_member_id};
+use super::{open_epoch_source, parse_member_id};
 use crate::client::connection::ConnectionArguments;
 use crate::network::parse_lane_weight;
 use crate::output::print_line;
@@ -18,15 +18,18 @@ pub struct Arguments {
     /// The directory through which members will exchange this change's files
     #[arg(long, value_name = "DIR")]
     channel: PathBuf,
-    /// The card of every next member. Cards add members, replace keys, and refresh all shares
+    /// The cards of the next members, of which at most f may be absent. Any card replaces the group key
     #[arg(value_name = "CARD")]
     cards: Vec<PathBuf>,
     /// The ids of the members to remove, at most f
     #[arg(long, value_name = "I,J,...", value_delimiter = ',', requires = "cards", value_parser = parse_member_id)]
     remove: Vec<MemberId>,
-    /// Proceed although one of four next members has no fresh card. Larger networks must remove it
-    #[arg(long, requires = "cards")]
-    allow_absent: bool,
+    /// Take the current epoch from the data directory, for the fresh key of `morrow recover`
+    #[arg(long, group = "addresses", requires = "config")]
+    offline: bool,
+    /// With --offline: the validator's configuration file
+    #[arg(long, value_name = "FILE", requires = "offline")]
+    config: Option<PathBuf>,
     /// Proceed although only a removed member stores the oldest blocks
     #[arg(long, requires = "remove")]
     allow_history_loss: bool,
@@ -66,7 +69,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let request = ChangeRequest {
         card_paths: arguments.cards,
         removed_members: arguments.remove,
-        allows_absent_members: arguments.allow_absent,
         allows_history_loss: arguments.allow_history_loss,
         activation_time: arguments.activation_time.unwrap_or_else(SystemTime::now),
         settings: Settings {
@@ -78,9 +80,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             lane_rate_caps: settings.lane_rate_cap,
         },
     };
-    let network = open_network(&arguments.connection)?;
+    let source = open_epoch_source(arguments.config.as_deref(), &arguments.connection)?;
     print_line(describe_change(&propose_change(
-        &network,
+        &source,
         &arguments.channel,
         &request,
     )?))

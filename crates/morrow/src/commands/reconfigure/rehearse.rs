@@ -27,7 +27,7 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Run every member's steps on a running development network, each in its own process
 ///
-/// Without --add and --remove it refreshes the shares. It updates DIR, and returns once the new epoch
+/// Without --add and --remove it only replaces the group key. It updates DIR with its genesis.json, and returns once the new epoch
 /// has a durable block. After 15 s it skips up to f members whose validators are not prepared. If more
 /// are missing, it runs the joiners until that block.
 #[derive(clap::Args)]
@@ -110,7 +110,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         start.elapsed().as_secs_f64(),
     );
     print_line(format_args!(
-        "Reshared to members {:?} in {seconds:.1} s. The channel is {}",
+        "Made a group key for members {:?} in {seconds:.1} s. The channel is {}",
         rehearsal.next_ids,
         channel.display()
     ))?;
@@ -124,6 +124,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         );
     }
     rehearsal.activate_change(&network, Duration::from_secs(arguments.timeout.into()))?;
+    let genesis = network
+        .genesis
+        .with_trust_table(&network.verifier.get_table());
+    replace_file(&directory, GENESIS_FILE_NAME, genesis.to_json().as_bytes())?;
     nodes
         .nodes
         .retain(|node| rehearsal.next_ids.contains(&node.index.0));
@@ -252,11 +256,9 @@ impl Rehearsal {
         self.run_members("approve", &self.current_ids, |_| {
             format!("--directory . --channel {channel} --digest {digest}{code_flags}")
         })?;
-        let all_ids = [&self.current_ids[..], &self.joiner_ids].concat();
-        // `approve` has just checked the epoch, and the data directories may be on other hosts.
         step_until_complete(|| {
-            self.run_members("step", &all_ids, |_| {
-                format!("--channel {channel} --assume-current-epoch --json")
+            self.run_members("step", &self.next_ids, |_| {
+                format!("--channel {channel} --json")
             })
         })?;
         for name in ["finish", "ready"] {

@@ -3,7 +3,7 @@
 use morrow_keys::SealingConfig;
 use serde_json::json;
 
-use crate::support::{TestNetwork, assert_failure, wait_until};
+use crate::support::{TestNetwork, assert_failure};
 
 #[track_caller]
 fn assert_refusal(network: &TestNetwork, line: &str, code: i32, expected: &str) {
@@ -43,8 +43,7 @@ fn invalid_changes_are_refused() {
         ("--lane-weight 7=2", 1, "member 7 does not exist"),
         ("--lane-weight 1=0", 1, "lane weight is 0"),
         ("--lane-rate-cap 1", 2, "expected ID=RATE"),
-        ("0.json 1.json 2.json", 1, "no fresh card from validator-3"),
-        ("0.json 1.json --allow-absent", 1, "limit of f = 1"),
+        ("0.json 1.json 2.json", 1, "member 3 has sent no card"),
         ("0.json 1.json 2.json --remove 3", 1, "member count is 3"),
         ("0.json 1.json 2.json edited.json", 1, "invalid signature"),
         ("genesis.json", 1, "invalid card genesis.json"),
@@ -138,30 +137,27 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
         serde_json::from_slice(&network.read_file("a/change.json")).unwrap();
     file["cards"].as_array_mut().unwrap().pop();
     network.write_file("a/change.json", file.to_string());
-    for flags in ["", "--absent 2"] {
-        assert_refusal(
-            &network,
-            &format!("{} {flags}", format_step()),
-            1,
-            "no fresh card from validator-3",
-        );
-    }
     assert_refusal(
         &network,
-        &format!("{} --absent 3", format_step()),
+        &format!("step --channel a {member}"),
         1,
-        "0 of 4 approval",
+        "member 3 has sent no card",
     );
-    network.approve_change(0..3, "a");
-    network.run_members(0..1, "step --channel a --absent 3");
 
-    network.run_members(3..4, "card --directory . --output spare.json --spare");
-    let spare_card = serde_json::from_slice(&network.read_file("spare.json")).unwrap();
-    file["cards"].as_array_mut().unwrap().push(spare_card);
+    network.run_members(3..4, "card --directory . --output other.json");
+    let card: serde_json::Value = serde_json::from_slice(&network.read_file("other.json")).unwrap();
+    file["cards"].as_array_mut().unwrap().push(card.clone());
+    network.write_file("a/change.json", file.to_string());
+    assert_refusal(
+        &network,
+        &format!("step --channel a {member}"),
+        1,
+        "keys differ",
+    );
+    file["change"]["key"]["cards"][3] =
+        json!({"current": card["keys"]["encryption_keys"], "next": card["next_encryption_key"]});
     network.write_file("a/change.json", file.to_string());
     assert_refusal(&network, &format_step(), 1, "0 of 4 approval");
-    let description = network.read_output("reconfigure status --directory . --channel a");
-    assert!(description.contains("Uses the spare card of validator-3"));
 
     network.run_members(0..4, "ready --channel b");
     let text = String::from_utf8(network.read_file("b/change.json")).unwrap();
@@ -177,9 +173,6 @@ fn unapproved_altered_and_superseded_changes_are_refused() {
         format!("\u{feff}{}", text.replace('\n', "\r\n")),
     );
     network.read_output("reconfigure submit --directory . --channel b --wait 90");
-    wait_until("the cancelled change's card secret is erased", || {
-        !network.list_secret_files(0).contains("used-")
-    });
     network.read_output("reconfigure submit --directory . --channel b --wait 90");
     assert_refusal(
         &network,

@@ -12,8 +12,8 @@ impl TestNetwork {
         ));
     }
 
-    /// Completes a resharing that adds member 4. The flags are those of `card`.
-    fn reshare_with_joiner(&self, channel: &str, founder_flags: &str, joiner_flags: &str) {
+    /// Completes the ceremony of a change that adds member 4. The flags are those of `card`.
+    fn run_ceremony_with_joiner(&self, channel: &str, founder_flags: &str, joiner_flags: &str) {
         let (card, address) = (
             "card --directory . --output {id}.json",
             self.get_address(4, 0),
@@ -27,10 +27,10 @@ impl TestNetwork {
             "morrow reconfigure propose --directory . --channel {channel} ?.json"
         ));
         self.approve_change(0..4, channel);
-        self.complete_resharing(0..5, channel);
+        self.complete_ceremony(0..5, channel);
     }
 
-    fn submit_resharing(&self, member_count: usize, channel: &str) {
+    pub(super) fn submit_change(&self, member_count: usize, channel: &str) {
         for command in ["finish", "ready"] {
             self.run_members(0..member_count, &format!("{command} --channel {channel}"));
         }
@@ -44,7 +44,7 @@ impl TestNetwork {
 fn running_joiner_prepares_for_the_retry_of_a_submitted_change() {
     let mut network = TestNetwork::start(&[]);
     network.create_joiner();
-    network.reshare_with_joiner("stalled", "", "");
+    network.run_ceremony_with_joiner("stalled", "", "");
     network.run_members(0..5, "finish --channel stalled");
     network.run_members(0..5, "ready --channel stalled");
     network.run_script(
@@ -53,10 +53,10 @@ fn running_joiner_prepares_for_the_retry_of_a_submitted_change() {
     network.spawn(4, network.create_validator_command(4));
     network.wait_for_status_field(1, "/packages/0/unprepared", serde_json::json!([0]));
 
-    network.reshare_with_joiner("rival", "", " --new-identity");
+    network.run_ceremony_with_joiner("rival", "", " --new-identity");
     network.assert_member_failure(4, "finish --channel rival", "a different identity key");
-    network.reshare_with_joiner("retry", "", "");
-    network.submit_resharing(5, "retry");
+    network.run_ceremony_with_joiner("retry", "", "");
+    network.submit_change(5, "retry");
     network.wait_for_metric(4, "morrow_voting", 1.0);
 }
 
@@ -68,13 +68,13 @@ fn joiner_that_only_dials_connects_during_a_second_replacement_of_every_identity
     network.run_members(0..4, "card --directory . --output {id}.json --new-identity");
     network.run_script("morrow reconfigure propose --directory . --channel first ?.json");
     network.approve_change(0..4, "first");
-    network.complete_resharing(0..4, "first");
-    network.submit_resharing(4, "first");
+    network.complete_ceremony(0..4, "first");
+    network.submit_change(4, "first");
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
 
     network.create_joiner();
-    network.reshare_with_joiner("second", " --new-identity", "");
-    network.submit_resharing(5, "second");
+    network.run_ceremony_with_joiner("second", " --new-identity", "");
+    network.submit_change(5, "second");
     network.spawn(4, network.create_validator_command(4));
     network.wait_for_metric(4, "morrow_voting", 1.0);
 }
@@ -83,11 +83,11 @@ fn joiner_that_only_dials_connects_during_a_second_replacement_of_every_identity
 fn joiner_prepares_if_its_disk_is_filled_before_finish() {
     let mut network = TestNetwork::start(&[]);
     network.create_joiner();
-    network.reshare_with_joiner("c", "", "");
+    network.run_ceremony_with_joiner("c", "", "");
     network.read_output(
         "observe --directory . --data-directory validator-4/data --fill-validator 4 --to-height 5",
     );
-    network.submit_resharing(5, "c");
+    network.submit_change(5, "c");
     network.spawn(4, network.create_validator_command(4));
     network.wait_for_metric(4, "morrow_voting", 1.0);
 }
@@ -131,7 +131,7 @@ fn replace_identity_of_stopped_member() -> TestNetwork {
     network.run_members(3..4, "card --directory . --output 3.json --new-identity");
     network.run_script("morrow reconfigure propose --directory . --channel c ?.json");
     network.approve_change(0..4, "c");
-    network.complete_resharing(0..4, "c");
+    network.complete_ceremony(0..4, "c");
     network.stop_validator(3, Signal::TERM);
     for command in ["finish", "ready", "skip --members 3"] {
         network.run_members(0..4, &format!("{command} --channel c"));
@@ -191,10 +191,10 @@ fn card_with_a_leaked_identity_key_is_not_approved() {
         "matches no card",
     );
     network.run_members(0..4, &approve);
-    network.complete_resharing(0..4, "first");
+    network.complete_ceremony(0..4, "first");
     network.run_members(0..4, "finish --channel first");
     network.run_members(3..4, "ready --channel first --admin-key owner.key");
-    network.submit_resharing(3, "first");
+    network.submit_change(3, "first");
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
 
     let approve = propose_change("second", "--admin-key thief.key");

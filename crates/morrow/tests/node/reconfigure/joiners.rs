@@ -20,7 +20,7 @@ fn start_network_with_joiner() -> TestNetwork {
 /// Completes the resharing of a change in which the joiner replaces member 0, without member 0.
 fn reshare_to_joiner(network: &TestNetwork, channel: &str) {
     approve_joiner(network, channel);
-    network.complete_resharing(1..5, channel);
+    network.complete_ceremony(1..5, channel);
 }
 
 fn approve_joiner(network: &TestNetwork, channel: &str) {
@@ -160,7 +160,7 @@ fn joiner_keeps_its_current_share_in_an_abandoned_epoch_with_a_pending_change() 
     // The new card keeps the identity key of the abandoned share.
     approve_joiner(&network, "current");
     network.run_script("rm -r validator-?/epochs");
-    network.complete_resharing(1..5, "current");
+    network.complete_ceremony(1..5, "current");
     activate_change(&mut network, "current");
     (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
     network.terminate_validators(0..5);

@@ -134,7 +134,7 @@ fn abandoned_share_is_erased_without_its_wrapping_key_or_its_configuration() {
     let mut network = start_sealed_network("test ! -e destroyed-$MORROW_KEY_LABEL");
     for channel in ["abandoned", "retry"] {
         network.approve_refresh(channel);
-        network.complete_resharing(0..4, channel);
+        network.complete_ceremony(0..4, channel);
         network.run_members(1..4, &format!("finish --channel {channel}"));
         let output = network.run_members(0..1, &format!("finish --channel {channel}"));
         if channel == "abandoned" {

@@ -3,6 +3,7 @@
 mod approvals;
 mod bad_input;
 mod cards;
+mod group_keys;
 mod guide;
 mod identities;
 mod joiners;
@@ -18,7 +19,6 @@ use std::time::Duration;
 
 use morrow_ceremony::reconfigure::compute_confirmation_code;
 use morrow_dkg::ChangeFile;
-use morrow_keys::ValidatorKeys;
 use rustix::process::Signal;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};
@@ -70,21 +70,6 @@ impl TestNetwork {
             .to_owned()
     }
 
-    /// Approves as on a separate machine, where the founder's identity key is the admin key.
-    fn approve_without_key_files(&self, id: usize, channel: &str) {
-        let digest = self.read_digest(channel);
-        let line = format!(
-            "reconfigure approve --directory . --channel {channel} --digest {digest} --member {id}"
-        );
-        self.read_output(&format!("{line} --write-message message"));
-        let keys = ValidatorKeys::load(&self.get_path(id, "validator.key"), None).unwrap();
-        self.write_file(
-            "signature",
-            keys.identity.sign(&self.read_file("message")).0,
-        );
-        self.read_output(&format!("{line} --signature signature"));
-    }
-
     /// Writes the founders' cards to `ID.json`, and proposes and approves a change with them.
     fn approve_refresh(&self, channel: &str) {
         self.run_members(0..4, "card --directory . --output {id}.json");
@@ -94,7 +79,7 @@ impl TestNetwork {
         self.approve_change(0..4, channel);
     }
 
-    fn complete_resharing(&self, ids: Range<usize>, channel: &str) {
+    fn complete_ceremony(&self, ids: Range<usize>, channel: &str) {
         let line = format!("step --channel {channel}");
         wait_until("the resharing completes", || {
             self.run_members(ids.clone(), &line).contains("Complete")
@@ -134,17 +119,17 @@ impl TestNetwork {
         self.get_path(id, "cards").read_dir().unwrap().count()
     }
 
-    /// Returns the sorted names. `find` fails if the validator erases a directory meanwhile.
+    /// Returns the sorted names, without a card's epoch and key. `find` fails if the validator erases a directory meanwhile.
     fn list_secret_files(&self, id: usize) -> String {
         self.run_script(&format!(
-            "find validator-{id} -name '*.key' -printf '%f\\n' | sort || echo interrupted"
+            "find validator-{id} -name '*.key' -printf '%f\\n' | sed -E 's/-[0-9]+-[0-9a-f]{{96}}//' | sort || echo interrupted"
         ))
     }
 
     #[track_caller]
     pub fn wait_until_only_current_secrets_remain(&self, id: usize) {
-        wait_until("one share and its card remain", || {
-            self.list_secret_files(id) == "card.key\nvalidator.key\n"
+        wait_until("one share and the two recorded cards remain", || {
+            self.list_secret_files(id) == "card.key\ncard.key\nvalidator.key\n"
         });
     }
 

@@ -16,7 +16,7 @@ async fn assert_last_member_votes(network: &mut TestNetwork) {
 /// Completes the proposed resharing, and activates it with member 3 stopped before its `finish`.
 fn activate_without_last_member(network: &mut TestNetwork, channel: &str) {
     network.approve_change(0..4, channel);
-    network.complete_resharing(0..4, channel);
+    network.complete_ceremony(0..4, channel);
     network.stop_validator(3, Signal::KILL);
     for command in ["finish", "ready", "skip --members 3"] {
         network.run_members(0..3, &format!("{command} --channel {channel}"));
@@ -69,9 +69,6 @@ async fn member_that_lost_its_disk_gets_a_new_identity_and_share() {
 async fn absent_operator_obtains_its_share_after_the_handover() {
     let mut network = TestNetwork::start(&[]);
     network.run_members(0..4, "card --directory . --output {id}.json");
-    let regular_card = network.read_file("3.json");
-    network.run_members(3..4, "card --directory . --output 3.json --spare");
-    assert_ne!(network.read_file("3.json"), regular_card);
     network
         .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
     network.approve_change(0..3, "c");
@@ -115,9 +112,13 @@ async fn absent_operator_obtains_its_share_after_the_handover() {
     network.run_members(3..4, "card --directory . --output next.json");
     network.run_members(3..4, "step --channel c");
     network.run_members(3..4, "finish --channel c");
-    wait_until("only the unused card of epoch 1 remains", || {
-        network.count_card_secrets(3) == 1 && !network.get_path(3, "retained-identity.key").exists()
-    });
+    wait_until(
+        "the recorded cards and the unused ones of epoch 1 remain",
+        || {
+            network.count_card_secrets(3) == 4
+                && !network.get_path(3, "retained-identity.key").exists()
+        },
+    );
     assert_last_member_votes(&mut network).await;
 }
 
@@ -164,7 +165,7 @@ fn skipped_member_keeps_its_new_identity_and_gets_its_share_beside_a_pending_one
     });
 
     network.approve_refresh("pending");
-    network.complete_resharing(0..4, "pending");
+    network.complete_ceremony(0..4, "pending");
     network.run_members(3..4, "finish --channel pending");
     network.run_members(3..4, "finish --channel first");
     network.wait_for_metric(3, "morrow_voting", 1.0);

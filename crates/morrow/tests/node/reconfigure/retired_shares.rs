@@ -170,40 +170,6 @@ fn member_that_restarts_after_its_removal_erases_its_share() {
     });
 }
 
-/// Returns how many card secrets member 3 has after a cancellation. `flags` are those of its `card`.
-fn count_restored_cards(flags: &str) -> usize {
-    let network = TestNetwork::start(&[]);
-    network.run_members(
-        0..4,
-        &format!("card --directory . --output {{id}}.json{flags}"),
-    );
-    network.run_script("morrow reconfigure propose --directory . --channel cancelled ?.json");
-    network.approve_change(0..4, "cancelled");
-    network.run_script("cp -Rp validator-3/cards backup");
-    network.run_members(3..4, "step --channel cancelled --assume-current-epoch");
-    network.run_script("cd validator-3; rm -r cards used-cards ceremonies; mv ../backup cards");
-    // An erasure deletes this directory after the cards, so its absence shows that one has run.
-    network.run_script("mkdir -p validator-3/epochs/marker.retired");
-    network.change_parameters("cancellation");
-    wait_until("the erasure has run", || network.count_sharings(3) == 1);
-    network.count_card_secrets(3)
-}
-
-#[test]
-fn card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation() {
-    assert_eq!(count_restored_cards(""), 0);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_restored_spare_card_is_erased_by_a_cancellation() {
-    assert_eq!(
-        count_restored_cards(" --spare"),
-        0,
-        "known issue: the secret remains"
-    );
-}
-
 /// Member 1 is the one hostile member, member 0 leaves with a copy of its keys, and member 3 is honest.
 #[test]
 #[should_panic(expected = "known issue")]

@@ -96,7 +96,7 @@ fn abandoned_attempt_at_the_active_change_is_superseded() {
             "reconfigure propose --directory . --channel {channel} --activation-time 2020-01-01T00:00:00Z 0.json 1.json 2.json 3.json"
         ));
         network.approve_change(0..4, channel);
-        network.complete_resharing(0..4, channel);
+        network.complete_ceremony(0..4, channel);
     }
     for command in ["finish", "ready", "skip --members 3"] {
         network.run_members(0..3, &format!("{command} --channel retry"));
@@ -155,5 +155,5 @@ fn step_beside_an_abandoned_epoch_names_the_data_directory() {
     assert_eq!(network.read_change_status("live")["stage"], "resharing");
     network.run_script("rm -r validator-3/data");
     network.start_validators(3..4);
-    network.complete_resharing(0..4, "live");
+    network.complete_ceremony(0..4, "live");
 }

@@ -1,16 +1,16 @@
-//! A network that version 0.2.0 reconfigured changes again. See `fixtures/network-v2/README.md`.
+//! Networks with resharings of earlier versions change again. Each fixture has a `README.md`.
 
 use morrow_types::ValidatorIndex;
 use serde_json::json;
 
-use crate::support::{TestNetwork, wait_until};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 /// Extracts the fixture, and moves it to reserved ports.
-fn extract_network() -> TestNetwork {
+fn extract_network(fixture: &str) -> TestNetwork {
     let network = TestNetwork::initialize(&[]);
-    let archive = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/fixtures/network-v2/network.tar.gz"
+    let archive = format!(
+        "{}/tests/fixtures/{fixture}/network.tar.gz",
+        env!("CARGO_MANIFEST_DIR")
     );
     network.run_script(&format!(
         "rm -r validator-? && tar --no-same-owner -xzf '{archive}'"
@@ -32,18 +32,15 @@ fn extract_network() -> TestNetwork {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn network_that_version_0_2_reconfigured_opens_and_changes_again() {
-    let mut network = extract_network();
+    let mut network = extract_network("network-v2");
     assert!(network.get_path(1, "cards/card-0.key").exists());
     network.start_validators(1..5);
     wait_until("the card secrets of the stalled attempt are erased", || {
         (1..4).all(|id| network.count_card_secrets(id) == 0)
     });
-    network.run_script("morrow reconfigure propose --directory . --channel retry abandoned-?.json");
-    let line = format!(
-        "approve --directory . --channel retry --digest {}",
-        network.read_digest("retry")
-    );
-    network.assert_member_failure(1, &line, "has already served another change");
+    let output =
+        network.run_client("reconfigure propose --directory . --channel retry abandoned-1.json");
+    assert_failure(&output, 1, "an earlier release wrote it");
 
     network.read_output("reconfigure rehearse --directory . --add 1 --remove 3 --no-submit");
     network.spawn(5, network.create_validator_command(5));
@@ -70,4 +67,54 @@ async fn network_that_version_0_2_reconfigured_opens_and_changes_again() {
         network.read_file("new.json"),
         network.read_file("receipt.json")
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
+    let mut network = extract_network("resharings-v4");
+    network.run_script("cp genesis.json original.json");
+    network.start_validators(1..5);
+    for line in [
+        "step --channel pending",
+        "finish --channel pending",
+        "ready --channel pending",
+    ] {
+        network.assert_member_failure(1, line, "is a resharing of an earlier release");
+    }
+    let output = network.run_client("reconfigure submit --directory . --channel pending");
+    assert_failure(&output, 1, "is a resharing of an earlier release");
+    network.wait_for_log(1, "ignoring a submitted resharing");
+
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 3 --no-submit");
+    network.spawn(5, network.create_validator_command(5));
+    network.read_output("reconfigure submit --directory . --channel changes/4-1 --wait 90");
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    for id in [1, 2, 4, 5] {
+        network.wait_until_only_current_secrets_remain(id);
+    }
+    wait_until("the removed member has no secret", || {
+        network.list_secret_files(3).is_empty()
+    });
+    let receipt = network.submit_with_generated_id().await;
+    assert_eq!(receipt.certified.header.view.get_epoch(), 5);
+
+    network.wait_until_ready(5);
+    for epoch in 0..4 {
+        let name = format!("receipt-{epoch}.json");
+        network.read_output(&format!("verify {name} --genesis original.json"));
+        let transfer = network
+            .run_json(&format!("verify {name} --genesis genesis.json"))
+            .remove(0);
+        let [sender, id] = ["sender", "id"].map(|name| transfer[name].as_str().unwrap());
+        network.read_output(&format!(
+            "receipt --genesis genesis.json --node http://{} --sender {sender} --id {id} --output new-{name}",
+            network.get_address(5, 1)
+        ));
+        assert_eq!(
+            network.read_file(&format!("new-{name}")),
+            network.read_file(&name)
+        );
+    }
+    network.read_output("archive verify blocks.archive --genesis genesis.json");
+    network.read_output("archive export --data-directory validator-5/data --genesis original.json --from-height 1 --output new.archive");
 }

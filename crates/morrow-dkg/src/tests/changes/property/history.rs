@@ -1,11 +1,10 @@
 //! Draws a sequence of changes from a seed, runs it, and checks the outcome.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use morrow_crypto::{Digest, SecretShare};
 use morrow_types::{
-    AdminSignature, Change, Configuration, EpochMember, MemberId, Package, SkipList,
+    AdminSignature, Change, Configuration, EpochMember, MemberCards, MemberId, Package, SkipList,
     get_fault_count, get_quorum,
 };
 use rand::RngExt;
@@ -16,11 +15,9 @@ use super::adversary::{publish_hostile_messages, recover_dealt_shares};
 use super::channel::Channel;
 use super::member::{Member, StoredCard};
 use super::{Violation, Weakenings};
+use crate::tests::changes::{Epoch, interpolate_secret, is_group_secret};
 use crate::tests::random::{create_generator, set_seed};
-use crate::tests::resharing::Epoch;
-use crate::{
-    MemberSecret, ProposedChange, Resharing, ResharingCard, StepOptions, compute_sharing_digest,
-};
+use crate::{ChangeCard, MemberSecret, ProposedChange, StepOptions};
 
 const PASSES_PER_ROUND: usize = 8;
 const ROUND_COUNT: usize = 3;
@@ -35,22 +32,19 @@ pub struct Summary {
     pub late_share_count: usize,
     pub exposure_count: usize,
     pub replay_count: usize,
-    pub refusal_count: usize,
+    pub absence_count: usize,
     message_digests: Vec<Digest>,
 }
 
 struct History {
-    genesis: Epoch,
     current: Arc<Configuration>,
     /// By member id. The first `hostile_count` are hostile, and never leave.
     members: Vec<Member>,
     hostile_count: usize,
-    /// One per approved resharing.
+    /// One per approved change of the key.
     channels: Vec<Channel>,
     /// The cards of hostile members and of outsiders.
     adversary_cards: Vec<StoredCard>,
-    /// By the digest of the sharing, and by validator index.
-    adversary_shares: BTreeMap<Digest, BTreeMap<usize, SecretShare>>,
     weakenings: Weakenings,
     rng: ChaCha20Rng,
     summary: Summary,
@@ -59,12 +53,12 @@ struct History {
 pub fn run_history(seed: u64, weakenings: Weakenings) -> Result<Summary, Violation> {
     set_seed(seed);
     let mut history = History::new(weakenings);
-    for index in 0..2 {
+    for index in 0..3 {
         if history.rng.random_bool(0.25) {
             history.approve_and_cancel_forged_change();
         }
-        let is_abandoned = index == 0 && history.rng.random_bool(0.4);
-        history.run_resharing(is_abandoned)?;
+        let is_abandoned = index < 2 && history.rng.random_bool(0.3);
+        history.run_change(is_abandoned)?;
     }
     history.check_secrecy()?;
     for Channel { archive, .. } in &history.channels {
@@ -102,62 +96,42 @@ impl History {
             member
                 .shares
                 .push((genesis.configuration.clone(), genesis.shares[index].clone()));
-            member.weakenings.reuses_cards |= index < hostile_count;
             member
         };
-        let mut history = Self {
+        Self {
             current: genesis.configuration.clone(),
             members: (0..member_count).map(create_member).collect(),
-            genesis,
             hostile_count,
             channels: Vec::new(),
             adversary_cards: Vec::new(),
-            adversary_shares: BTreeMap::new(),
             weakenings,
             rng,
             summary: Summary::default(),
-        };
-        history.copy_hostile_shares();
-        history
+        }
     }
 
     fn list_honest_ids(&self, change: &Change) -> Vec<usize> {
         list_ids(change).split_off(self.hostile_count)
     }
 
-    fn copy_hostile_shares(&mut self) {
-        for (index, member) in self.members[..self.hostile_count].iter().enumerate() {
-            for (configuration, share) in &member.shares {
-                let shares = self
-                    .adversary_shares
-                    .entry(compute_sharing_digest(configuration));
-                shares.or_default().insert(index, share.clone());
-            }
-        }
-    }
-
-    /// Returns the index of the change's channel, if a quorum approves it.
-    fn propose_resharing(&mut self, mut change: Change, cards: &[ResharingCard]) -> Option<usize> {
-        change.replaces_shares = true;
+    /// Returns the index of the approved change's channel.
+    fn propose_change(&mut self, mut change: Change, cards: &[ChangeCard]) -> usize {
+        let select_cards = |id| match cards.iter().find(|card| card.member == Some(id)) {
+            Some(card) => card.to_member_cards().ok(),
+            None => (self.current.change.find_cards(id)).map(MemberCards::to_absent_successor),
+        };
+        change.set_fresh_key(change.iter_member_ids().flat_map(select_cards).collect());
         change.activation_ms = self.channels.len() as u64;
         let victim = *self.list_honest_ids(&change).choose(&mut self.rng).unwrap();
-        let proposed = ProposedChange {
-            current: self.current.clone(),
-            resharing: Some(Resharing::new(self.current.clone(), change.clone(), cards).unwrap()),
-            change,
-        };
-        let ids = list_ids(&self.current.change);
-        let approvals = Vec::from_iter(
-            ids.iter()
-                .filter_map(|&id| self.members[id].approve_change(&proposed)),
-        );
-        self.summary.refusal_count += ids.len() - approvals.len();
-        self.channels.push(Channel::create(
-            proposed,
-            approvals,
-            MemberId(victim as u16),
-        )?);
-        Some(self.channels.len() - 1)
+        let proposed = ProposedChange::new(self.current.clone(), change, cards).unwrap();
+        let victim = (proposed.list_absent_members().first())
+            .map_or(MemberId(victim as u16), |member| member.id);
+        let approvals = (list_ids(&self.current.change).iter())
+            .map(|&id| self.members[id].approve_change(&proposed))
+            .collect();
+        self.channels
+            .push(Channel::create(proposed, approvals, victim));
+        self.channels.len() - 1
     }
 
     /// The members approve cards that an outsider wrote, and notice that before any step.
@@ -171,12 +145,10 @@ impl History {
             );
             member.identity = outsider.identity.public_key();
             member.admin_key = member.identity;
-            outsider.write_card(&self.current);
-            cards.push(outsider.cards[0].card.clone());
+            cards.push(outsider.write_card(&self.current));
             self.adversary_cards.extend(outsider.cards);
         }
-        let channel_index = self.propose_resharing(change, &cards).unwrap();
-        // Otherwise only the approval of the next resharing cancels it.
+        let channel_index = self.propose_change(change, &cards);
         if self.rng.random_bool(0.5) {
             self.change_parameters();
             for id in self.list_honest_ids(&self.current.change) {
@@ -186,36 +158,22 @@ impl History {
         }
     }
 
-    /// Up to f honest members neither approve the change nor receive its handover.
+    /// Up to f honest members do not receive its handover.
     fn change_parameters(&mut self) {
-        let proposed = ProposedChange {
-            current: self.current.clone(),
-            change: self.current.create_change(),
-            resharing: None,
-        };
         self.current = Arc::new(Configuration {
-            change: proposed.change.clone(),
+            change: self.current.create_change(),
             threshold: self.current.threshold.clone(),
         });
-        let mut ids = self.list_honest_ids(&proposed.change);
+        let mut ids = self.list_honest_ids(&self.current.change);
         ids.shuffle(&mut self.rng);
-        let stale_count = self
-            .rng
-            .random_range(0..=get_fault_count(proposed.change.members.len()));
-        for &id in &ids[..stale_count] {
-            self.members[id].local_epoch.is_confirmed = false;
-        }
-        for &id in &ids[stale_count..] {
-            // The operator of any other validator may also have missed the approval.
-            if self.rng.random_bool(0.5) {
-                self.members[id].approve_change(&proposed);
-            }
+        let fault_count = get_fault_count(self.current.change.members.len());
+        for &id in &ids[self.rng.random_range(0..=fault_count)..] {
             self.members[id].erase_retired_secrets(&self.current);
         }
     }
 
     /// Draws a refresh or the replacement of an honest member, and collects the cards.
-    fn draw_change(&mut self) -> (Change, Vec<ResharingCard>) {
+    fn draw_change(&mut self) -> (Change, Vec<ChangeCard>) {
         let mut change = self.current.create_change();
         if self.rng.random_bool(0.3) {
             let removed = change.members.remove(
@@ -240,42 +198,43 @@ impl History {
             });
             change.next_member_id = id.plus(1);
         }
-        let (sharing, mut cards) = (compute_sharing_digest(&self.current), Vec::new());
+        let (mut ids, mut cards) = (list_ids(&change), Vec::new());
+        let absent_id = *self.list_honest_ids(&change).choose(&mut self.rng).unwrap();
+        let has_recorded_card = self
+            .current
+            .change
+            .find_cards(MemberId(absent_id as u16))
+            .is_some();
+        if has_recorded_card && self.rng.random_bool(0.4) {
+            ids.retain(|&id| id != absent_id);
+        }
         let reuse_probability = *[0.0, 0.3, 1.0].choose(&mut self.rng).unwrap();
-        for id in list_ids(&change) {
+        for id in ids {
             let member = &mut self.members[id];
-            let has_fresh_card = member
-                .cards
-                .last()
-                .is_some_and(|stored| stored.card.sharing == sharing);
-            if !(has_fresh_card && self.rng.random_bool(reuse_probability)) {
-                member.write_card(&self.current);
+            let reused_card = (member.latest_card.clone()).filter(|card| {
+                card.is_fresh(&self.current) && self.rng.random_bool(reuse_probability)
+            });
+            cards.push(reused_card.unwrap_or_else(|| member.write_card(&self.current)));
+            if id < self.hostile_count {
+                self.adversary_cards.extend(member.cards.clone());
             }
-            let stored = member.cards.last().unwrap();
-            cards.push(stored.card.clone());
-            self.adversary_cards
-                .extend((id < self.hostile_count).then(|| stored.clone()));
         }
         (change, cards)
     }
 
     /// The hostile members withhold their readiness if `is_abandoned`.
-    fn run_resharing(&mut self, is_abandoned: bool) -> Result<(), Violation> {
+    fn run_change(&mut self, is_abandoned: bool) -> Result<(), Violation> {
         let (change, cards) = self.draw_change();
-        let ids = [
-            self.list_honest_ids(&self.current.change),
-            self.list_honest_ids(&change),
-        ]
-        .concat();
-        let mut ids = Vec::from_iter(BTreeSet::from_iter(ids));
-        let Some(channel_index) = self.propose_resharing(change, &cards) else {
-            return Ok(());
-        };
+        let mut ids = self.list_honest_ids(&change);
+        let (member_count, has_absent_member) =
+            (change.members.len(), cards.len() < change.members.len());
+        let channel_index = self.propose_change(change, &cards);
         let victim = self.channels[channel_index].victim;
         // Without the rule of the package, skipping whoever seems late would exceed f faults.
         let may_skip = !self.weakenings.activates_with_any_quorum;
         let skipped = (self.weakenings.always_skips
-            || may_skip && self.hostile_count < get_fault_count(cards.len()))
+            || has_absent_member
+            || may_skip && self.hostile_count < get_fault_count(member_count))
         .then_some(victim);
         let skips_late_files = skipped.is_some() || (may_skip && self.rng.random_bool(0.3));
         let is_victim_slow = self.rng.random_bool(0.5);
@@ -322,7 +281,6 @@ impl History {
                 member.store_share(&channel.proposed, &message_set, &Arc::new(next));
             }
         }
-        self.copy_hostile_shares();
     }
 
     fn step_honest_member(
@@ -385,18 +343,30 @@ impl History {
         next: Arc<Configuration>,
     ) -> Result<(), Violation> {
         self.summary.activation_count += 1;
-        self.current = next.clone();
+        let previous = std::mem::replace(&mut self.current, next.clone());
         self.members
             .iter_mut()
             .for_each(|member| member.erase_retired_secrets(&next));
         let ids = self.list_honest_ids(&next.change);
         // This holds before any late member has obtained its share.
-        if (ids.iter()).any(|&id| self.members[id].has_card_used_before(next.change.epoch)) {
+        let has_retired_card = |member: &Member| {
+            // A member that is absent from two changes in a row receives both shares with one card.
+            let recorded = next.change.find_cards(member.id).map(|cards| cards.current);
+            (previous.change.find_cards(member.id)).is_some_and(|retired| {
+                recorded != Some(retired.current)
+                    && member.cards.iter().any(|card| card.key == retired.current)
+            })
+        };
+        if self.members[self.hostile_count..]
+            .iter()
+            .any(has_retired_card)
+        {
             return Err(Violation::RetiredSecretRemains);
         }
         let prompt_count = self.list_honest_shares().len();
         let channel = &mut self.channels[channel_index];
         let digest = channel.proposed.compute_digest();
+        self.summary.absence_count += channel.proposed.list_absent_members().len();
         for _ in (0..RECOVERY_PASS_COUNT).filter(|_| prompt_count < ids.len()) {
             for &id in &ids {
                 let stored = ids
@@ -410,14 +380,14 @@ impl History {
             }
         }
         let shares = self.list_honest_shares();
-        if !self.genesis.yields_group_secret(&shares) {
+        if !is_group_secret(&next, interpolate_secret(&shares)) {
             return Err(Violation::KeyLost);
         }
         self.summary.late_share_count += shares.len() - prompt_count;
         let has_retired_secret = |member: &Member| {
             let secret_count = member.shares.len() + member.cards.len();
             match next.change.find_member(member.id) {
-                Some(_) => member.find_share(&next).is_some() && secret_count > 2,
+                Some(_) => member.find_share(&next).is_some() && secret_count > 3,
                 None => secret_count > 0,
             }
         };
@@ -442,28 +412,15 @@ impl History {
             .collect()
     }
 
-    fn check_secrecy(&mut self) -> Result<(), Violation> {
+    /// One secret polynomial keeps the sum secret, and every transcript has an honest dealer.
+    fn check_secrecy(&self) -> Result<(), Violation> {
         for channel in &self.channels {
-            let is_forged = channel.proposed.change.members[0].identity
-                != self.members[0].identity.public_key();
             let recovered = recover_dealt_shares(channel, &self.adversary_cards);
-            if !is_forged
-                && recovered
-                    .iter()
-                    .any(|(index, _)| *index >= self.hostile_count)
+            if recovered
+                .iter()
+                .any(|(index, _)| *index >= self.hostile_count)
             {
-                return Err(Violation::HonestShareDisclosed);
-            }
-            let sharing = compute_sharing_digest(&channel.proposed.current);
-            self.adversary_shares
-                .entry(sharing)
-                .or_default()
-                .extend(recovered);
-        }
-        for shares in self.adversary_shares.values() {
-            let shares = Vec::from_iter(shares.iter().map(|(index, share)| (*index, share)));
-            if self.genesis.yields_group_secret(&shares) {
-                return Err(Violation::KeyDisclosed);
+                return Err(Violation::HonestDealingDisclosed);
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
-//! Seeded histories of resharings, in which the group key must be neither lost nor disclosed.
+//! Seeded histories of changes, in which the group key must be neither lost nor disclosed.
 //!
-//! Honest members run the real protocol and the real rules of `custody`. Hostile members, among
+//! Honest members run the real protocol and the real rules of erasure. Hostile members, among
 //! them the first coordinator, deal invalid shares, equivocate, reuse cards and submit early. The
 //! channel drops messages, shows them to some members only, and replays earlier changes.
 
@@ -20,11 +20,11 @@ use self::history::{Summary, run_history};
 struct Weakenings {
     /// An approval of any transcript, or any complaint, counts as a member's answer.
     accepts_any_answer: bool,
-    /// A card serves several changes, and its secret is erased with the share of the first.
-    reuses_cards: bool,
-    /// A member deals for whatever approved change the channel presents.
-    deals_for_any_change: bool,
-    /// The readiness of any quorum activates a change. Waiting for every member hides the first two.
+    /// A handover erases every earlier card, also those that the configuration records.
+    erases_recorded_cards: bool,
+    /// No card is ever erased.
+    keeps_retired_cards: bool,
+    /// The readiness of any quorum activates a change. Waiting for every member hides the first.
     activates_with_any_quorum: bool,
     /// Each change skips an honest member, even if f members are hostile.
     always_skips: bool,
@@ -33,8 +33,7 @@ struct Weakenings {
 #[derive(Debug, PartialEq)]
 enum Violation {
     KeyLost,
-    KeyDisclosed,
-    HonestShareDisclosed,
+    HonestDealingDisclosed,
     RetiredSecretRemains,
 }
 
@@ -54,14 +53,14 @@ fn check_seeds(seeds: Range<u64>) {
         println!("{name}: {total}");
         assert!(total > 0, "no history has {name}");
     };
-    check_total("approved resharings", |summary| summary.attempt_count);
-    check_total("activated resharings", |summary| summary.activation_count);
+    check_total("approved changes", |summary| summary.attempt_count);
+    check_total("activated changes", |summary| summary.activation_count);
     check_total("shares computed after activation", |summary| {
         summary.late_share_count
     });
     check_total("exposed dealings", |summary| summary.exposure_count);
     check_total("steps on a replayed change", |summary| summary.replay_count);
-    check_total("refusals of a used card", |summary| summary.refusal_count);
+    check_total("absent members", |summary| summary.absence_count);
 }
 
 /// Finds a seed that fails with `weakenings`, and checks that it passes with `baseline`.
@@ -102,12 +101,6 @@ fn skipping_an_honest_member_beside_f_hostile_ones_loses_no_key() {
     );
 }
 
-/// In this history two cancellations are missed by different members.
-#[test]
-fn stale_validators_do_not_disclose_the_key() {
-    assert_eq!(run_history(236, Weakenings::default()).err(), None);
-}
-
 #[test]
 fn seed_determines_every_message() {
     assert_eq!(
@@ -133,30 +126,21 @@ fn accepting_any_answer_loses_the_key() {
 }
 
 #[test]
-fn reusing_cards_loses_the_key() {
-    let baseline = Weakenings {
-        activates_with_any_quorum: true,
-        ..Weakenings::default()
+fn erasing_recorded_cards_loses_the_key() {
+    let baseline = Weakenings::default();
+    let weakenings = Weakenings {
+        erases_recorded_cards: true,
+        ..baseline
     };
-    assert_violation_is_found(
-        Weakenings {
-            reuses_cards: true,
-            ..baseline
-        },
-        baseline,
-        Violation::KeyLost,
-    );
+    assert_violation_is_found(weakenings, baseline, Violation::KeyLost);
 }
 
 #[test]
-fn dealing_for_any_change_discloses_the_key() {
+fn keeping_retired_cards_keeps_retired_shares() {
     let baseline = Weakenings::default();
-    assert_violation_is_found(
-        Weakenings {
-            deals_for_any_change: true,
-            ..baseline
-        },
-        baseline,
-        Violation::KeyDisclosed,
-    );
+    let weakenings = Weakenings {
+        keeps_retired_cards: true,
+        ..baseline
+    };
+    assert_violation_is_found(weakenings, baseline, Violation::RetiredSecretRemains);
 }

@@ -1,4 +1,4 @@
-//! Without `--skip-late`, a resharing may complete only if every honest member can compute its share.
+//! Without `--skip-late`, a ceremony may complete only if every honest member can compute its share.
 
 use super::*;
 use crate::{BlockingCondition, StepOptions};
@@ -10,13 +10,10 @@ const HOSTILE_OPTIONS: StepOptions = StepOptions {
 };
 
 impl Attempt {
-    /// Returns the dealings of the current members at `positions`, by ascending dealer.
-    fn list_dealings(&self, positions: Range<usize>) -> Vec<Message> {
-        positions
-            .flat_map(|position| {
-                self.message_set
-                    .iter_messages_of(to_index(self.get_dealer(position)))
-            })
+    fn list_dealings(&self, dealers: Range<usize>) -> Vec<Message> {
+        dealers
+            .flat_map(|dealer| self.message_set.iter_messages_of(to_index(dealer)))
+            .filter(|message| matches!(message.body, Body::Dealing(_)))
             .cloned()
             .collect()
     }
@@ -45,7 +42,7 @@ impl Attempt {
         let quorum = self.ceremony.roster.get_quorum();
         assert!(
             share_count >= quorum,
-            "the resharing completed with {share_count} honest shares, expected at least {quorum}"
+            "the ceremony completed with {share_count} honest shares, expected at least {quorum}"
         );
     }
 }
@@ -76,7 +73,7 @@ fn check_split_approvals(member_count: usize) {
         attempt.insert_message(message);
     }
 
-    attempt.deal_dishonestly(0, 0, victim);
+    attempt.deal_dishonestly(0, victim);
     let dealings = attempt.list_dealings(0..quorum);
     attempt.insert_message(
         &attempt
@@ -104,13 +101,13 @@ fn approval_of_another_transcript_is_not_an_answer_with_150_members() {
 #[test]
 fn complaint_about_one_dealing_is_not_an_answer_for_the_others() {
     let mut attempt = Epoch::create(7).draft_change(0, 0).start_attempt();
-    attempt.deal_dishonestly(0, 0, 6..7);
+    attempt.deal_dishonestly(0, 6..7);
     attempt.deal_honestly(2..5);
     attempt
         .ceremony
         .step_until_idle(&mut attempt.message_set, 6..7, StepOptions::default());
 
-    attempt.deal_dishonestly(1, 0, 6..7);
+    attempt.deal_dishonestly(1, 6..7);
     let dealings = attempt.list_dealings(0..5);
     attempt.insert_message(
         &attempt
@@ -125,7 +122,7 @@ fn complaint_about_one_dealing_is_not_an_answer_for_the_others() {
 #[test]
 fn open_complaint_withholds_the_configuration_until_it_is_answered() {
     let mut attempt = Epoch::create(4).draft_change(0, 0).start_attempt();
-    attempt.deal_dishonestly(0, 0, 3..4);
+    attempt.deal_dishonestly(0, 3..4);
     attempt.deal_honestly(1..3);
     // Member 3 colludes with the dealer: it approves without a share, and complains after the decision.
     let options = StepOptions {
@@ -144,7 +141,7 @@ fn open_complaint_withholds_the_configuration_until_it_is_answered() {
     let result = attempt.ceremony.members[3].compute_share(&attempt.message_set);
     assert_eq!(
         result.err(),
-        Some(BlockingCondition::MissingShare(to_index(4)))
+        Some(BlockingCondition::MissingShare(to_index(0)))
     );
     attempt.run_round(0..4);
     attempt.finish_attempt();

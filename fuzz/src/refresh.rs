@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use morrow_crypto::{Bls, SigningKey};
 use morrow_dkg::{
-    Card, ChangeFile, MemberSecret, Message, MessageSet, Participant, Resharing, ResharingCard,
+    Card, ChangeCard, ChangeFile, MemberSecret, Message, MessageSet, Participant, ProposedChange,
     Roster,
 };
 use morrow_types::{AdminSignature, Configuration, Genesis, MemberId, Package, Parameters};
@@ -27,7 +27,6 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
         keys.identities,
     );
     let mut change = current.create_change();
-    change.replaces_shares = true;
     let create_secret = |id: u8| MemberSecret::from_bytes([id; 32].into());
     let cards = Vec::from_iter((0..).zip(&identities).map(|(id, key)| {
         let keys = Card::create_with_identity(
@@ -36,39 +35,34 @@ pub static REFRESH: LazyLock<Refresh> = LazyLock::new(|| {
             &format!("bank-{id}"),
             &format!("bank-{id}.example:7000"),
         );
-        let mut card = ResharingCard::new(
+        let mut card = ChangeCard::new(
             &current,
             Some(MemberId(id.into())),
             key.public_key(),
             keys.unwrap(),
+            create_secret(id + 4).derive_encryption_key(),
         );
+        card.sign_with_identity(key);
         card.admin_signature = key.sign(&card.get_signed_bytes());
         card
     }));
+    change.set_fresh_key(cards.iter().flat_map(ChangeCard::to_member_cards).collect());
     let sign_message = |message: Vec<u8>| {
         Vec::from_iter((0..).zip(&identities).map(|(id, key)| AdminSignature {
             member: MemberId(id),
             signature: key.sign(&message),
         }))
     };
-    let resharing = Resharing::new(current, change.clone(), &cards).unwrap();
-    let cards_digest = resharing.compute_cards_digest();
+    let proposed = ProposedChange::new(current, change.clone(), &cards).unwrap();
+    let cards_digest = proposed.compute_cards_digest();
     let approvals = sign_message(change.get_approval_message(cards_digest));
-    let roster = Arc::new(resharing.create_roster(&approvals).unwrap());
+    let roster = Arc::new(proposed.create_roster(&approvals).unwrap());
     let participants = Vec::from_iter((0..).zip(&identities).map(|(id, key)| {
         Participant::with_identity(&roster, create_secret(id), key.clone()).unwrap()
     }));
 
     let mut message_set = MessageSet::new(roster.clone());
-    let mut messages = Vec::from_iter(
-        identities
-            .iter()
-            .zip(&keys.shares)
-            .flat_map(|(key, share)| message_set.deal_share(key, share).unwrap()),
-    );
-    messages
-        .iter()
-        .for_each(|message| message_set.insert(message.clone()));
+    let mut messages = Vec::new();
     while let Some(message) = participants
         .iter()
         .find_map(|member| member.step(&message_set, &Default::default()).message)

@@ -12,7 +12,7 @@ use super::channel::{Audience, Channel};
 use super::member::{Member, StoredCard};
 use crate::message::Body;
 use crate::message_set::get_voters;
-use crate::tests::resharing::{create_hostile_dealing, interpolate_secret};
+use crate::tests::changes::{create_hostile_dealing, interpolate_secret};
 use crate::transcript::Transcript;
 use crate::{Message, Round};
 
@@ -50,11 +50,11 @@ pub fn publish_hostile_messages(channel: &mut Channel, member: &Member, round: R
     }
 }
 
-/// Returns, by the dealer's validator index, each share of which `cards` and the published
+/// Returns, by the dealer's validator index, each constant term of which `cards` and the published
 /// messages give a quorum of evaluations.
 pub fn recover_dealt_shares(channel: &Channel, cards: &[StoredCard]) -> Vec<(usize, SecretShare)> {
     let roster = &channel.archive.roster;
-    let recover_share = |(digest, dealer)| {
+    let recover_share = |(digest, dealer): (Digest, ValidatorIndex)| {
         let evaluations = collect_evaluations(channel, digest, cards);
         let points = Vec::from_iter(
             evaluations
@@ -63,7 +63,7 @@ pub fn recover_dealt_shares(channel: &Channel, cards: &[StoredCard]) -> Vec<(usi
         );
         (points.len() >= roster.get_quorum()).then(|| {
             (
-                roster.get_dealer_position(dealer).as_usize(),
+                dealer.as_usize(),
                 SecretShare::from_scalar(interpolate_secret(&points)),
             )
         })
@@ -85,10 +85,7 @@ fn collect_evaluations(
     let (mut keys, mut evaluations) = (Vec::new(), BTreeMap::new());
     for index in roster.iter_members() {
         let public_key = &roster.parties[index.as_usize()].encryption_keys;
-        if let Some(stored) = cards
-            .iter()
-            .find(|stored| stored.card.keys.encryption_keys == *public_key)
-        {
+        if let Some(stored) = cards.iter().find(|stored| stored.key.0[..] == *public_key) {
             keys.push((index, dealing.derive_key(index, &stored.secret)));
         }
     }
@@ -124,19 +121,15 @@ fn collect_evaluations(
 
 fn publish_dealing(channel: &mut Channel, member: &Member) {
     let (roster, proposed) = (&channel.archive.roster, &channel.proposed);
-    let position = proposed.current.change.find_index(member.id).unwrap();
-    let dealer = position.plus(roster.get_member_count() as u16);
+    let dealer = proposed.change.find_index(member.id).unwrap();
     let probability = if channel.archive.needs_dealing(dealer) {
         0.8
     } else {
         0.03
     };
-    let Some((_, share)) = member
-        .find_share(&proposed.current)
-        .filter(|_| channel.rng.random_bool(probability))
-    else {
+    if !channel.rng.random_bool(probability) {
         return;
-    };
+    }
     let victim = proposed
         .change
         .find_index(channel.victim)
@@ -147,7 +140,7 @@ fn publish_dealing(channel: &mut Channel, member: &Member) {
             .rng
             .random_bool(if index == victim { 0.8 } else { 0.05 })
     });
-    let dealing = create_hostile_dealing(roster, dealer, share.to_scalar().unwrap(), victims);
+    let dealing = create_hostile_dealing(roster, dealer, victims);
     channel.publish_message(&Message::sign(roster, dealer, &member.identity, dealing));
 }
 
@@ -157,7 +150,7 @@ fn draw_transcript(channel: &mut Channel) -> Option<Arc<Transcript>> {
     let mut entries = Vec::from_iter(dealings.map(|(digest, dealing)| (dealing.dealer, *digest)));
     entries.shuffle(&mut channel.rng);
     let mut selected = BTreeMap::new();
-    while selected.len() < channel.archive.roster.get_dealer_quorum() {
+    while selected.len() < channel.archive.roster.get_quorum() {
         selected.extend([entries.pop()?]);
     }
     Transcript::create(&channel.archive, selected.into_iter().collect())

@@ -1,4 +1,4 @@
-//! Resharings whose secrets the test holds.
+//! Changes whose secrets the test holds.
 
 mod property;
 mod risks;
@@ -17,13 +17,13 @@ use morrow_types::{
 };
 
 use super::fixture::*;
-use crate::dealing::{Dealing, draw_polynomial_through};
+use crate::dealing::{Dealing, draw_polynomial};
 use crate::key_exchange::EphemeralSecret;
 use crate::message::Body;
 use crate::verifiable_encryption::VerifiableShares;
 use crate::{
-    Card, MemberSecret, Message, MessageSet, Participant, Resharing, ResharingCard, ResharingError,
-    Roster,
+    Card, ChangeCard, MemberSecret, Message, MessageSet, Participant, ProposalError,
+    ProposedChange, Roster,
 };
 
 /// A configuration and its secrets, by validator index. Identity keys are also the admin keys.
@@ -37,7 +37,7 @@ struct Epoch {
 struct Draft {
     current: Epoch,
     change: Change,
-    cards: Vec<ResharingCard>,
+    cards: Vec<ChangeCard>,
     secrets: Vec<(MemberSecret, SigningKey)>,
 }
 
@@ -47,15 +47,22 @@ struct Attempt {
     message_set: MessageSet,
 }
 
+/// Returns the secret of the next card that [`sign_card`] names beside `secret`.
+fn derive_next_secret(secret: &MemberSecret) -> MemberSecret {
+    MemberSecret::from_bytes(morrow_crypto::hash_parts(&[secret.as_bytes()]).0.into())
+}
+
 fn sign_card(
     current: &Configuration,
     id: MemberId,
     secret: &MemberSecret,
     identity: &SigningKey,
     admin_key: &SigningKey,
-) -> ResharingCard {
+) -> ChangeCard {
     let keys = Card::create_with_identity(secret, identity, "bank", "bank.example:7000").unwrap();
-    let mut card = ResharingCard::new(current, Some(id), admin_key.public_key(), keys);
+    let next_key = derive_next_secret(secret).derive_encryption_key();
+    let mut card = ChangeCard::new(current, Some(id), admin_key.public_key(), keys, next_key);
+    card.sign_with_identity(identity);
     card.admin_signature = admin_key.sign(&card.get_signed_bytes());
     card
 }
@@ -73,14 +80,17 @@ fn interpolate_secret(shares: &[(usize, &SecretShare)]) -> Scalar {
     terms.fold(Scalar::zero(), |sum, term| sum + term)
 }
 
-/// Returns a dealing of `constant_term` in which the share of each victim does not decrypt.
+fn is_group_secret(configuration: &Configuration, secret: Scalar) -> bool {
+    (G2::generator() * secret).to_bytes() == configuration.threshold.get_group_key().0
+}
+
+/// Returns a dealing in which the share of each victim does not decrypt.
 fn create_hostile_dealing(
     roster: &Roster,
     dealer: ValidatorIndex,
-    constant_term: Scalar,
     victims: impl Iterator<Item = usize>,
 ) -> Body {
-    let polynomial = draw_polynomial_through(constant_term, roster.get_quorum());
+    let polynomial = draw_polynomial(roster.get_quorum());
     let key = EphemeralSecret::generate();
     let mut shares = Dealing::create_with_key(roster, dealer, &polynomial, &key).shares;
     let victims = Vec::from_iter(victims);
@@ -116,7 +126,6 @@ impl Epoch {
     fn draft_change(&self, added_count: usize, removed_count: usize) -> Draft {
         let mut change = self.configuration.create_change();
         let mut identities = self.identities[removed_count..].to_vec();
-        change.replaces_shares = true;
         change.members.drain(..removed_count);
         for _ in 0..added_count {
             let (id, key) = (
@@ -144,9 +153,11 @@ impl Epoch {
             .map(|((secret, key), member)| {
                 sign_card(&self.configuration, member.id, secret, key, key)
             });
+        let cards = Vec::from_iter(cards);
+        change.set_fresh_key(cards.iter().flat_map(ChangeCard::to_member_cards).collect());
         Draft {
             current: self.clone(),
-            cards: cards.collect(),
+            cards,
             change,
             secrets,
         }
@@ -154,8 +165,7 @@ impl Epoch {
 
     /// Returns whether `shares`, each with its validator index, interpolate to the group secret.
     fn yields_group_secret(&self, shares: &[(usize, &SecretShare)]) -> bool {
-        (G2::generator() * interpolate_secret(shares)).to_bytes()
-            == self.configuration.threshold.get_group_key().0
+        is_group_secret(&self.configuration, interpolate_secret(shares))
     }
 
     fn list_shares(&self, indexes: impl IntoIterator<Item = usize>) -> Vec<(usize, &SecretShare)> {
@@ -167,8 +177,8 @@ impl Epoch {
 }
 
 impl Draft {
-    fn create_resharing(&self) -> Result<Resharing, ResharingError> {
-        Resharing::new(
+    fn create_proposal(&self) -> Result<ProposedChange, ProposalError> {
+        ProposedChange::new(
             self.current.configuration.clone(),
             self.change.clone(),
             &self.cards,
@@ -176,7 +186,7 @@ impl Draft {
     }
 
     fn sign_approvals(&self) -> Vec<AdminSignature> {
-        let cards_digest = self.create_resharing().unwrap().compute_cards_digest();
+        let cards_digest = self.create_proposal().unwrap().compute_cards_digest();
         let signers = self
             .current
             .configuration
@@ -192,16 +202,24 @@ impl Draft {
             .collect()
     }
 
-    /// The members after the last card take no part.
+    /// Makes the last member absent. `secret` is that of its card in the previous change.
+    fn omit_last_card(&mut self, secret: &MemberSecret) {
+        let id = self.cards.pop().unwrap().member.unwrap();
+        let recorded = self.current.configuration.change.find_cards(id).unwrap();
+        self.change.key.as_mut().unwrap().cards[self.cards.len()] = recorded.to_absent_successor();
+        self.secrets[self.cards.len()].0 = derive_next_secret(secret);
+    }
+
     fn start_attempt(self) -> Attempt {
         let roster = Arc::new(
-            self.create_resharing()
+            self.create_proposal()
                 .unwrap()
                 .create_roster(&self.sign_approvals())
                 .unwrap(),
         );
-        let secrets = self.secrets.into_iter().take(self.cards.len());
-        let members = secrets
+        let members = self
+            .secrets
+            .into_iter()
             .map(|(secret, key)| Participant::with_identity(&roster, secret, key).unwrap())
             .collect();
         Attempt {
@@ -213,38 +231,21 @@ impl Draft {
 }
 
 impl Attempt {
-    /// Returns the roster index under which the current member at `position` deals.
-    fn get_dealer(&self, position: usize) -> usize {
-        self.ceremony.roster.get_member_count() + position
-    }
-
     fn insert_message(&mut self, message: &Message) {
         self.message_set
             .insert(Message::decode(&self.ceremony.roster, message.as_bytes()).unwrap());
     }
 
-    fn deal_honestly(&mut self, positions: Range<usize>) {
-        for position in positions {
-            let message = self.message_set.deal_share(
-                &self.current.identities[position],
-                &self.current.shares[position],
-            );
-            self.insert_message(&message.unwrap().unwrap());
+    fn deal_honestly(&mut self, dealers: Range<usize>) {
+        for dealer in dealers {
+            self.insert_message(&self.ceremony.deal_honestly(dealer));
         }
     }
 
-    /// Deals the share at `position` plus `offset`, with an undecryptable share for each victim.
-    fn deal_dishonestly(&mut self, position: usize, offset: u64, victims: Range<usize>) {
-        let (roster, dealer) = (&self.ceremony.roster, to_index(self.get_dealer(position)));
-        let constant_term =
-            self.current.shares[position].to_scalar::<Scalar>().unwrap() + Scalar::from_u64(offset);
-        let dealing = create_hostile_dealing(roster, dealer, constant_term, victims);
-        self.insert_message(&Message::sign(
-            roster,
-            dealer,
-            &self.current.identities[position],
-            dealing,
-        ));
+    /// Deals an undecryptable share to each victim.
+    fn deal_dishonestly(&mut self, dealer: usize, victims: Range<usize>) {
+        let dealing = create_hostile_dealing(&self.ceremony.roster, to_index(dealer), victims);
+        self.insert_message(&self.ceremony.sign(dealer, dealing));
     }
 
     fn run_round(&mut self, members: Range<usize>) {
@@ -266,34 +267,33 @@ impl Attempt {
         };
         let (count, quorum) = (next.shares.len(), self.ceremony.roster.get_quorum());
         assert_ne!(
-            next.configuration.threshold,
-            self.current.configuration.threshold
+            next.configuration.threshold.get_group_key(),
+            self.current.configuration.threshold.get_group_key()
         );
-        assert!(
-            self.current
-                .yields_group_secret(&next.list_shares(0..quorum))
-        );
-        assert!(
-            self.current
-                .yields_group_secret(&next.list_shares(count - quorum..count))
-        );
-        assert!(
-            !self
-                .current
-                .yields_group_secret(&next.list_shares(1..quorum))
-        );
+        assert!(next.yields_group_secret(&next.list_shares(0..quorum)));
+        assert!(next.yields_group_secret(&next.list_shares(count - quorum..count)));
+        assert!(!next.yields_group_secret(&next.list_shares(1..quorum)));
         next
     }
 }
 
-fn reshare_honestly(current: &Epoch, added_count: usize, removed_count: usize) -> Epoch {
+fn change_key_honestly(current: &Epoch, added_count: usize, removed_count: usize) -> Epoch {
     let mut attempt = current
         .draft_change(added_count, removed_count)
         .start_attempt();
-    attempt.deal_honestly(0..current.shares.len());
     let members = 0..attempt.ceremony.members.len();
     attempt
         .ceremony
         .step_until_idle(&mut attempt.message_set, members, Default::default());
     attempt.finish_attempt()
+}
+
+/// Returns an epoch that records cards, and the secret of the card that its last member has used.
+fn create_epoch_with_cards(member_count: usize) -> (Epoch, MemberSecret) {
+    let mut attempt = Epoch::create(member_count)
+        .draft_change(0, 0)
+        .start_attempt();
+    attempt.run_round(0..member_count);
+    let secret = attempt.ceremony.members[member_count - 1].secret.clone();
+    (attempt.finish_attempt(), secret)
 }

@@ -35,19 +35,14 @@ pub struct Channel {
 }
 
 impl Channel {
-    /// Returns `None` if `approvals` are no quorum.
     pub fn create(
         proposed: ProposedChange,
         approvals: Vec<AdminSignature>,
         victim: MemberId,
-    ) -> Option<Self> {
-        let roster = proposed
-            .resharing
-            .as_ref()?
-            .create_roster(&approvals)
-            .ok()?;
+    ) -> Self {
+        let roster = proposed.create_roster(&approvals).unwrap();
         let mut rng = create_generator();
-        Some(Self {
+        Self {
             proposed,
             approvals,
             archive: MessageSet::new(Arc::new(roster)),
@@ -56,7 +51,7 @@ impl Channel {
             drop_probability: [0.0, 0.0, 0.02, 0.1][rng.random_range(0..4)],
             censors_complaints: rng.random_bool(0.5),
             rng,
-        })
+        }
     }
 
     pub fn publish_message(&mut self, message: &Message) {

@@ -3,24 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use morrow_crypto::{Digest, SecretShare, SigningKey};
+use morrow_crypto::{Digest, PublicShare, SecretShare, SigningKey};
 use morrow_types::{AdminSignature, Configuration, MemberId};
 
 use super::Weakenings;
 use super::channel::Channel;
 use crate::message::{Ballot, Body};
 use crate::message_set::get_voters;
-use crate::tests::resharing::sign_card;
+use crate::tests::changes::{derive_next_secret, sign_card};
 use crate::{
-    CardState, LocalEpoch, MemberSecret, MessageSet, Participant, ProposedChange, ResharingCard,
-    Round, SeenCards, ShareStatus, StepOptions,
+    ChangeCard, MemberSecret, MessageSet, Participant, ProposedChange, Round, StepOptions,
 };
 
 #[derive(Clone)]
 pub struct StoredCard {
-    pub card: ResharingCard,
+    pub key: PublicShare,
     pub secret: MemberSecret,
-    state: CardState,
+    written_epoch: u64,
 }
 
 pub struct Member {
@@ -31,9 +30,8 @@ pub struct Member {
     /// The messages that the member has stored, by the digest of their change.
     pub stored_messages: BTreeMap<Digest, BTreeSet<Digest>>,
     pub weakenings: Weakenings,
-    approved_digest: Option<Digest>,
-    seen_cards: BTreeMap<Digest, SeenCards>,
-    pub local_epoch: LocalEpoch,
+    /// The card that the member wrote most recently.
+    pub latest_card: Option<ChangeCard>,
 }
 
 impl Member {
@@ -45,12 +43,7 @@ impl Member {
             cards: Vec::new(),
             stored_messages: BTreeMap::new(),
             weakenings,
-            approved_digest: None,
-            seen_cards: BTreeMap::new(),
-            local_epoch: LocalEpoch {
-                epoch: 0,
-                is_confirmed: true,
-            },
+            latest_card: None,
         }
     }
 
@@ -68,35 +61,24 @@ impl Member {
         (self.shares.iter()).find(|(stored, _)| stored.threshold == configuration.threshold)
     }
 
-    pub fn write_card(&mut self, current: &Configuration) {
+    pub fn write_card(&mut self, current: &Configuration) -> ChangeCard {
         let secret = MemberSecret::generate();
-        self.cards.push(StoredCard {
-            card: sign_card(current, self.id, &secret, &self.identity, &self.identity),
-            secret,
-            state: CardState::Unused {
-                epoch: current.change.epoch,
-            },
-        });
+        let card = sign_card(current, self.id, &secret, &self.identity, &self.identity);
+        self.cards.extend(
+            [derive_next_secret(&secret), secret].map(|secret| StoredCard {
+                key: secret.derive_encryption_key(),
+                secret,
+                written_epoch: current.change.epoch,
+            }),
+        );
+        self.latest_card.insert(card).clone()
     }
 
-    /// Returns `None` if the change has a card of this member that has served another change.
-    pub fn approve_change(&mut self, proposed: &ProposedChange) -> Option<AdminSignature> {
-        self.approved_digest = None;
-        if self
-            .find_card(proposed)
-            .is_some_and(|index| !self.can_use_card(index, proposed))
-        {
-            return None;
-        }
-        self.approved_digest = Some(proposed.compute_digest());
-        self.seen_cards
-            .insert(proposed.compute_digest(), SeenCards::new(proposed));
-        Some(
-            self.sign_message(
-                &proposed
-                    .change
-                    .get_approval_message(proposed.compute_cards_digest()),
-            ),
+    pub fn approve_change(&self, proposed: &ProposedChange) -> AdminSignature {
+        self.sign_message(
+            &proposed
+                .change
+                .get_approval_message(proposed.compute_cards_digest()),
         )
     }
 
@@ -110,37 +92,7 @@ impl Member {
         let (proposed, digest) = (&channel.proposed, channel.proposed.compute_digest());
         visible.extend(self.stored_messages.get(&digest).into_iter().flatten());
         let (mut message_set, mut messages) = (channel.build_message_set(&visible), Vec::new());
-        let card_index = self.find_card(proposed);
-        let has_reused_card = self.seen_cards.values().any(|seen| {
-            let has_stepped = self.stored_messages.contains_key(&seen.change);
-            !seen.list_reused_cards(proposed, has_stepped).is_empty()
-        });
-        let is_pending = self.local_epoch.epoch < proposed.change.epoch;
-        if card_index.is_some_and(|index| !self.can_use_card(index, proposed))
-            || (has_reused_card && is_pending && !self.weakenings.reuses_cards)
-        {
-            return message_set;
-        }
-        self.seen_cards.insert(digest, SeenCards::new(proposed));
-        if let Some((_, share)) = self.find_share(&proposed.current)
-            && (proposed
-                .check_dealing(
-                    self.local_epoch,
-                    self.approved_digest,
-                    card_index.is_none() && proposed.find_card(self.id).is_some(),
-                )
-                .is_ok()
-                || self.weakenings.deals_for_any_change)
-        {
-            messages.extend(message_set.deal_share(&self.identity, share).unwrap());
-            messages
-                .iter()
-                .for_each(|dealing| message_set.insert(dealing.clone()));
-        }
-        if let Some(index) = card_index {
-            if let state @ CardState::Unused { .. } = &mut self.cards[index].state {
-                *state = CardState::from_change(proposed);
-            }
+        if let Some(index) = self.find_card(proposed) {
             let participant = self.create_participant(index, &message_set);
             messages.extend(
                 participant
@@ -177,53 +129,24 @@ impl Member {
                 .compute_share(message_set)
         {
             self.shares.push((next.clone(), share));
-            if let state @ CardState::Bound { .. } = &mut self.cards[index].state {
-                *state = CardState::Finished(next.clone());
-            }
         }
     }
 
     /// Does what a validator does once `current` has a durable block.
     pub fn erase_retired_secrets(&mut self, current: &Configuration) {
-        self.local_epoch = LocalEpoch {
-            epoch: current.change.epoch,
-            is_confirmed: true,
-        };
-        let status = match (
-            current.change.find_member(self.id),
-            self.find_share(current),
-        ) {
-            (Some(_), Some((first, _))) => ShareStatus::Held {
-                first_epoch: first.change.epoch,
-            },
-            (Some(_), None) => ShareStatus::Missing,
-            (None, _) => ShareStatus::NotMember,
-        };
-        self.cards
-            .retain(|card| !card.state.is_retired(current, status));
+        let (id, change, weakenings) = (self.id, &current.change, self.weakenings);
+        self.cards.retain(|card| {
+            let is_retired = change.retires_card(id, card.key, card.written_epoch)
+                || (weakenings.erases_recorded_cards && card.written_epoch < change.epoch);
+            !is_retired || weakenings.keeps_retired_cards
+        });
         self.shares
             .retain(|(configuration, _)| !current.retires_sharing(configuration));
     }
 
-    /// Returns whether the member keeps a card that it has used for an epoch before `epoch`.
-    pub fn has_card_used_before(&self, epoch: u64) -> bool {
-        self.cards.iter().any(|card| match &card.state {
-            CardState::Unused { .. } => false,
-            CardState::Bound { epoch: used, .. } => *used < epoch,
-            CardState::Finished(configuration) => configuration.change.epoch < epoch,
-        })
-    }
-
     fn find_card(&self, proposed: &ProposedChange) -> Option<usize> {
-        let card = proposed.find_card(self.id)?;
-        self.cards.iter().position(|stored| stored.card == *card)
-    }
-
-    fn can_use_card(&self, index: usize, proposed: &ProposedChange) -> bool {
-        let has_stepped = self
-            .stored_messages
-            .contains_key(&proposed.compute_digest());
-        self.weakenings.reuses_cards || self.cards[index].state.can_serve(proposed, has_stepped)
+        let key = proposed.change.find_cards(self.id)?.current;
+        self.cards.iter().position(|stored| stored.key == key)
     }
 
     fn create_participant(&self, card_index: usize, message_set: &MessageSet) -> Participant {
