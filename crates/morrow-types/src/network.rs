@@ -23,12 +23,6 @@ pub fn get_fault_count(validator_count: usize) -> usize {
     validator_count.saturating_sub(1) / 3
 }
 
-/// Returns 2f + 1, the size of the smallest set that must contain an honest validator of the current
-/// branch: f can be hostile, and f others can have missed a recovery.
-pub fn get_branch_threshold(validator_count: usize) -> usize {
-    2 * get_fault_count(validator_count) + 1
-}
-
 /// Returns n - f. Two sets of 2f + 1 need not share an honest validator unless n = 3f + 1.
 pub fn get_quorum(validator_count: usize) -> usize {
     validator_count - get_fault_count(validator_count)

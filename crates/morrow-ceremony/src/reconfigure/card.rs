@@ -47,7 +47,7 @@ impl<'a> CardDraft<'a> {
         signer: &AdminSigner,
     ) -> Result<Self> {
         ensure!(
-            store.genesis.to_network().id == source.get_genesis().to_network().id,
+            store.genesis.to_network().generation == source.get_genesis().to_network().generation,
             "--config and the connection flags name different genesis files"
         );
         let current = source.fetch_configuration()?;

@@ -96,7 +96,7 @@ pub fn fetch_activated_configuration(
     if latest.change.epoch < proposed.change.epoch {
         return Ok(None);
     }
-    // A change omits the cards, so an abandoned attempt can differ only in its sharing.
+    // A change omits the addresses in its cards, so two attempts can differ only in their group key.
     let produced = if proposed.change.has_fresh_key() {
         read_decided_configuration(channel, proposed)
     } else {

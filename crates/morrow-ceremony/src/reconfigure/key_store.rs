@@ -172,7 +172,7 @@ impl KeyStore {
         };
         ensure!(
             !change.is_active() || has_current_shares(),
-            "the change in {} would start epoch {epoch}, but in {} another change has started epoch {}. Either the change is superseded, or a recovery has abandoned that epoch. `morrow reconfigure status` says which; if it shows a pending or active change, start the validator with an empty data directory",
+            "the change in {} would start epoch {epoch}, but in {} another change has started epoch {}, so the change is superseded",
             channel.display(),
             self.config.data_directory.display(),
             change.latest_epoch
@@ -241,7 +241,9 @@ impl KeyStore {
             Vec::new()
         };
         self.verifier.add_stored_handovers(&records)?;
-        Ok(EpochRecord::list_handovers(&records).pop())
+        // The validator removes an abandoned handover only at its first start in the new generation.
+        let mut handovers = EpochRecord::list_handovers(&records).into_iter();
+        Ok(handovers.rfind(|handover| self.verifier.verify_certified(&handover.certified).is_ok()))
     }
 }
 

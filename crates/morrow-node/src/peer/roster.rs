@@ -197,16 +197,21 @@ impl PeerRoster {
         self.state.borrow().table.configuration.clone()
     }
 
-    /// Returns whether no quorum is connected, and more than f peers refuse all own identities.
-    pub fn is_refused(&self) -> bool {
+    /// Returns whether no quorum is connected, and `peer` refuses all own identities.
+    pub fn is_refused_by(&self, peer: MemberId) -> bool {
         let state = self.state.borrow();
-        let change = &state.table.configuration.change;
         let min_count = MIN_REFUSALS_PER_IDENTITY * state.own_identities.len();
-        let is_refusing =
-            |id: &MemberId| self.refusal_counts[id.as_usize()].load(Ordering::Relaxed) >= min_count;
-        state.is_isolated()
-            && change.iter_member_ids().filter(is_refusing).count()
-                > get_fault_count(change.members.len())
+        self.refusal_counts[peer.as_usize()].load(Ordering::Relaxed) >= min_count
+            && state.is_isolated()
+    }
+
+    /// Returns whether [`Self::is_refused_by`] holds for more than f members.
+    fn is_refused(&self) -> bool {
+        let change = &self.get_configuration().change;
+        let refusing_ids = change
+            .iter_member_ids()
+            .filter(|id| self.is_refused_by(*id));
+        refusing_ids.count() > get_fault_count(change.members.len())
     }
 
     /// Fails if the current epoch lists this member, and [`Self::is_refused`] holds. One of those peers
@@ -238,9 +243,9 @@ impl PeerRoster {
             .await;
     }
 
-    /// Waits until the current epoch has one of the `expected` configurations.
-    pub async fn wait_for_configuration(&self, expected: &[Arc<Configuration>]) {
-        self.wait_until(|state| expected.contains(&state.table.configuration))
+    /// Waits until the current epoch has the `expected` configuration.
+    pub async fn wait_for_configuration(&self, expected: &Configuration) {
+        self.wait_until(|state| *state.table.configuration == *expected)
             .await;
     }
 

@@ -5,14 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use morrow_core::{Input, Keyring, Sender};
 use morrow_crypto::PublicKey;
-use morrow_types::{
-    Configuration, Envelope, Handover, LogVerifier, MemberId, Message, encode, get_branch_threshold,
-};
+use morrow_types::{Envelope, Handover, LogVerifier, MemberId, Message, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{StartHandshake, TlsConnector};
@@ -33,8 +32,8 @@ pub struct DepartureNotices {
     snapshot: SnapshotCell,
     inputs: InputSender,
     sent_at: Mutex<BTreeMap<MemberId, Instant>>,
-    /// The peers that have proved this validator's removal, each with the configuration that it sent.
-    witnesses: Mutex<BTreeMap<MemberId, Arc<Configuration>>>,
+    /// Whether a peer has proved this validator's removal.
+    has_notice: AtomicBool,
 }
 
 impl DepartureNotices {
@@ -44,7 +43,7 @@ impl DepartureNotices {
             snapshot,
             inputs,
             sent_at: Mutex::default(),
-            witnesses: Mutex::default(),
+            has_notice: AtomicBool::new(false),
         }
     }
 
@@ -75,7 +74,8 @@ impl DepartureNotices {
             ..
         } = &*self.setup;
         let current = keyring.roster.get_configuration();
-        let is_needed = keyring.roster.is_refused() && !self.witnesses.lock().contains_key(&peer);
+        let is_needed =
+            keyring.roster.is_refused_by(peer) && !self.has_notice.load(Ordering::Relaxed);
         let Some(sender) = current.change.find_member(peer).filter(|_| is_needed) else {
             return Ok(());
         };
@@ -96,14 +96,11 @@ impl DepartureNotices {
                 && handover.get_epoch() >= current.change.epoch,
             "the handover does not remove this member"
         );
-        (self.witnesses.lock()).insert(peer, handover.configuration.clone());
-        let configurations = Vec::from_iter(self.witnesses.lock().values().cloned());
-        if configurations.len() >= get_branch_threshold(current.change.members.len()) {
-            let keyring = keyring.clone();
+        if !self.has_notice.swap(true, Ordering::Relaxed) {
+            let (keyring, configuration) = (keyring.clone(), handover.configuration.clone());
             tokio::spawn(async move {
                 // The machine first syncs the handover, so that a restart needs no share.
-                keyring.roster.wait_for_configuration(&configurations).await;
-                let configuration = keyring.roster.get_configuration();
+                keyring.roster.wait_for_configuration(&configuration).await;
                 tokio::task::spawn_blocking(move || keyring.erase_retired_keys(&configuration));
             });
         }
@@ -117,7 +114,6 @@ impl DepartureNotices {
     }
 
     /// Returns the owner of `identity` and the first handover without it, once a later block is durable.
-    /// Returns `None` if this validator's shares suggest that its epoch is abandoned.
     fn find_removal(&self, identity: PublicKey) -> Option<(MemberId, Arc<Handover>)> {
         let snapshot = self.snapshot.get();
         let handovers = &snapshot.membership.handovers;
@@ -130,9 +126,8 @@ impl DepartureNotices {
         .find(|member| member.identity == identity)?;
         let handover = (handovers.iter())
             .find(|handover| handover.configuration.change.has_departed(member.id))?;
-        (snapshot.status.durable_height > handover.certified.header.height
-            && self.setup.keyring.matches_current_epoch())
-        .then(|| (member.id, handover.clone()))
+        (snapshot.status.durable_height > handover.certified.header.height)
+            .then(|| (member.id, handover.clone()))
     }
 
     fn reserve_notice(&self, member: MemberId) -> bool {

@@ -141,36 +141,3 @@ fn joiner_prepares_after_pruning_while_a_skipped_member_is_stopped() {
     network.signal_validator(JOINER, Signal::HUP);
     network.wait_for_metric(JOINER, "morrow_voting", 1.0);
 }
-
-#[test]
-fn joiner_keeps_its_current_share_in_an_abandoned_epoch_with_a_pending_change() {
-    let mut network = start_network_with_joiner();
-    network.change_parameters("abandoned");
-    reshare_to_joiner(&network, "pending");
-    network.run_members(1..5, "finish --channel pending");
-    network.run_members(1..5, "ready --channel pending");
-    network.read_output("reconfigure submit --directory . --channel pending");
-    for id in 1..4 {
-        network.wait_for_status_field(id, "/packages/0/members/3", JOINER.into());
-    }
-    network.terminate_validators(0..4);
-    network.run_script("for id in 0 1 2 3; do mv validator-$id/data backup-$id; done");
-    network.start_new_generation();
-
-    // The new card keeps the identity key of the abandoned share.
-    approve_joiner(&network, "current");
-    network.run_script("rm -r validator-?/epochs");
-    network.complete_ceremony(1..5, "current");
-    activate_change(&mut network, "current");
-    (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
-    network.terminate_validators(0..5);
-    network.run_script(
-        "rm -r validator-[1-4]/data; for id in 1 2 3; do mv backup-$id validator-$id/data; done",
-    );
-    for id in 1..5 {
-        network.spawn(id, network.create_validator_command(id));
-    }
-    network.wait_for_metric(JOINER, "morrow_epoch", 1.0);
-    std::thread::sleep(ERASURE_TIMEOUT);
-    assert_eq!(network.count_sharings(JOINER), 1);
-}

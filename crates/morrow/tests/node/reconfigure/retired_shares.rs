@@ -2,7 +2,6 @@
 
 use rustix::process::Signal;
 
-use super::ERASURE_TIMEOUT;
 use crate::support::{TestNetwork, wait_until};
 
 const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1 --wait 90";
@@ -31,20 +30,13 @@ fn start_member_after_its_removal(peer_count: usize) -> TestNetwork {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_removed_member_that_reaches_only_f_peers_erases_its_share() {
+fn removed_member_that_reaches_only_one_peer_erases_its_share() {
     let network = start_member_after_its_removal(1);
-    network.wait_for_log(0, "cannot connect to peer");
-    assert_eq!(
-        network.count_sharings(0),
-        0,
-        "known issue: the share remains"
-    );
+    wait_until("the share is erased", || network.count_sharings(0) == 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_member_that_missed_two_removals_erases_its_share() {
+fn member_that_missed_two_removals_erases_its_share() {
     let mut network = prepare_replacement();
     network.stop_validator(0, Signal::KILL);
     network.read_output(SUBMIT);
@@ -54,47 +46,13 @@ fn known_issue_member_that_missed_two_removals_erases_its_share() {
     (2..6).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 2.0));
     network.stop_validator(1, Signal::KILL);
     network.spawn(0, network.create_validator_command(0));
-    network.wait_for_metric(0, "morrow_retired_keys", 1.0);
-    std::thread::sleep(ERASURE_TIMEOUT);
-    assert_eq!(
-        network.count_sharings(0),
-        0,
-        "known issue: the share remains"
-    );
-}
-
-/// Peers without a share may have restored an epoch that a recovery has abandoned.
-#[test]
-fn removed_member_keeps_its_share_while_no_peer_has_one_of_the_next_epoch() {
-    let mut network = remove_member_and_next_shares();
-    for id in 0..4 {
-        network.spawn(id, network.create_validator_command(id));
-    }
-    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_missing_share", 1.0));
-    std::thread::sleep(ERASURE_TIMEOUT);
-    assert_eq!(network.count_sharings(0), 1);
+    wait_until("the share is erased", || network.count_sharings(0) == 0);
 }
 
 #[test]
-fn peers_without_a_share_confirm_no_removal_below_their_min_epoch() {
-    let mut network = remove_member_and_next_shares();
-    network.spawn(0, network.create_validator_command(0));
-    for id in 1..4 {
-        let mut command = network.create_validator_command(id);
-        command.args(["--min-epoch", "2"]);
-        network.spawn(id, command);
-    }
-    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_epoch", 1.0));
-    std::thread::sleep(ERASURE_TIMEOUT);
-    assert_eq!(network.count_sharings(0), 1);
-}
-
-/// A departed peer that still has a share may have restored an abandoned removal.
-#[test]
-fn departed_peers_that_hold_a_share_send_no_notice() {
+fn departed_peers_send_notices() {
     let mut network = prepare_replacement();
     network.stop_validator(0, Signal::KILL);
-    network.run_script("for id in 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
     network.read_output(SUBMIT);
     for id in 1..4 {
         network.wait_for_metric(id + 3, "morrow_voting", 1.0);
@@ -111,38 +69,8 @@ fn departed_peers_that_hold_a_share_send_no_notice() {
         });
     }
     network.terminate_validators(4..8);
-    // These peers have erased their shares, so their notices count.
-    network.run_script("cp -Rp validator-0 backup");
     network.spawn(0, network.create_validator_command(0));
     wait_until("the share is erased", || network.count_sharings(0) == 0);
-
-    network.terminate_validators(0..4);
-    network.run_script(
-        "rm -r validator-0; mv backup validator-0; for id in 1 2 3; do mv $id.key validator-$id/validator.key; done",
-    );
-    for id in 0..4 {
-        network.spawn(id, network.create_validator_command(id));
-    }
-    (1..4).for_each(|id| network.wait_for_metric(id, "morrow_epoch", id as f64 + 1.0));
-    std::thread::sleep(ERASURE_TIMEOUT);
-    assert_eq!(network.count_sharings(0), 1);
-}
-
-/// Returns a stopped network that has removed member 0 in its absence. Members 1 to 3 have only the
-/// shares of genesis.
-fn remove_member_and_next_shares() -> TestNetwork {
-    let mut network = prepare_replacement();
-    network.stop_validator(0, Signal::KILL);
-    network.run_script("for id in 1 2 3; do cp -p validator-$id/validator.key $id.key; done");
-    network.read_output(SUBMIT);
-    (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
-    for id in 1..5 {
-        network.stop_validator(id, Signal::TERM);
-    }
-    network.run_script(
-        "for id in 1 2 3; do rm -r validator-$id/epochs; mv $id.key validator-$id/validator.key; done",
-    );
-    network
 }
 
 #[test]

@@ -138,22 +138,3 @@ fn activated_change_stays_active_after_later_changes() {
     }
     assert_eq!(network.read_change_status("rival")["stage"], "superseded");
 }
-
-#[test]
-fn step_beside_an_abandoned_epoch_names_the_data_directory() {
-    let mut network = TestNetwork::start(&[]);
-    network.change_parameters("abandoned");
-    network.terminate_validators(0..4);
-    network.run_script("mv validator-3/data backup; rm -r validator-[012]/data");
-    network.start_new_generation();
-    network.approve_refresh("live");
-    network.terminate_validators(3..4);
-    network.run_script("rm -r validator-3/data; mv backup validator-3/data");
-    let expected = "start the validator with an empty data directory";
-    network.assert_member_failure(3, "step --channel live", expected);
-
-    assert_eq!(network.read_change_status("live")["stage"], "resharing");
-    network.run_script("rm -r validator-3/data");
-    network.start_validators(3..4);
-    network.complete_ceremony(0..4, "live");
-}
