@@ -1,7 +1,7 @@
 //! Each refresh makes a group key that validators remember, and that retired shares cannot replace.
 
 use morrow_crypto::GroupKey;
-use morrow_types::{Configuration, Genesis};
+use morrow_types::{Configuration, Generation, Genesis};
 
 use crate::support::TestNetwork;
 
@@ -67,4 +67,88 @@ fn wiped_validator_takes_no_block_of_a_retired_key_above_its_handover() {
         network.get_metric(0, "morrow_durable_height") > first_height + 50.0
     });
     assert!(network.get_metric(3, "morrow_durable_height") < first_height);
+}
+
+/// Writes the founders' reports to the channel `r`, after the catch-up that makes their heights equal.
+fn prepare_at_one_height(network: &mut TestNetwork) {
+    let prepare_members = |network: &TestNetwork, flags: &str| {
+        network.run_script(&format!("for id in 0 1 2 3; do morrow recover prepare --channel r --config validator-$id/config.toml {flags}; done"));
+    };
+    prepare_members(network, "");
+    let read_height = |id| {
+        let report: serde_json::Value =
+            serde_json::from_slice(&network.read_file(&format!("r/report-{id}.json"))).unwrap();
+        report["summary"]["durable_height"].as_u64().unwrap()
+    };
+    let height = (0..4).map(read_height).max().unwrap();
+    prepare_members(network, &format!("--catch-up-to {height}"));
+    (0..4).for_each(|id| network.spawn(id, network.create_validator_command(id)));
+    (0..4).for_each(|id| network.wait_for_metric(id, "morrow_durable_height", height as f64));
+    network.terminate_validators(0..4);
+    prepare_members(network, "");
+}
+
+/// Two of four members lose their key directories, so the group key can never sign again.
+#[tokio::test(flavor = "multi_thread")]
+async fn generation_with_a_fresh_key_follows_the_loss_of_the_group_key() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_script("for id in 0 1 2 3; do morrow keygen --output admin-$id.key; done");
+    let admin = "--admin-key admin-{id}.key";
+    network.run_members(
+        0..4,
+        &format!("card --directory . --output {{id}}.json {admin}"),
+    );
+    network.run_script("morrow reconfigure propose --directory . --channel first ?.json");
+    network.approve_change(0..4, "first");
+    network.complete_ceremony(0..4, "first");
+    network.run_members(0..4, "finish --channel first");
+    network.run_members(0..4, &format!("ready --channel first {admin}"));
+    network.read_output("reconfigure submit --directory . --channel first --wait 90");
+    let old_receipt = network.submit_with_generated_id().await;
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    let lost_key = network.read_stored_group_key(0);
+    network.terminate_validators(0..4);
+    network.run_script("find validator-[23] -mindepth 1 -maxdepth 1 ! -name data ! -name config.toml ! -name genesis.json -exec rm -r {} +");
+
+    let offline = "--offline --genesis genesis.json";
+    let card = format!("card {offline} --output {{id}}.json {admin}");
+    network.run_members(0..2, &card);
+    network.run_members(2..4, &format!("{card} --member {{id}} --new-identity"));
+    let description = network.run_script(&format!(
+        "morrow reconfigure propose {offline} --config validator-0/config.toml --channel c ?.json"
+    ));
+    let digest = description.split_whitespace().last().unwrap();
+    let approve = format!("approve {offline} --channel c --digest {digest}");
+    network.run_members(0..2, &format!("{approve} {admin}"));
+    network.read_output(&format!(
+        "reconfigure {approve} --member 2 --admin-key admin-2.key"
+    ));
+    network.complete_ceremony(0..4, "c");
+    let output = network.run_members(0..4, "finish --channel c");
+    let share_directory = output.split_whitespace().last().unwrap();
+    network.run_script(&format!(
+        "cp {share_directory}/configuration.json next.json"
+    ));
+    prepare_at_one_height(&mut network);
+    network.read_output(
+        "recover propose --genesis genesis.json --channel r --configuration next.json",
+    );
+    let generation: Generation =
+        serde_json::from_slice(&network.read_file("r/generation.json")).unwrap();
+    let consent = format!("--channel r --id {}", generation.compute_id());
+    for command in ["approve --admin-key admin-$id.key", "install"] {
+        network.run_script(&format!("for id in 0 1 2 3; do morrow recover {command} {consent} --config validator-$id/config.toml; done"));
+    }
+    network.read_output(&format!("recover install {consent} --genesis genesis.json"));
+    network.start_validators(0..4);
+
+    let new_receipt = network.submit_with_generated_id().await;
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    let fresh_key = network.read_stored_group_key(0);
+    assert_ne!(fresh_key, lost_key);
+    assert_eq!(network.list_genesis_keys()[1..], [lost_key, fresh_key]);
+    let (_, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();
+    for receipt in [old_receipt, new_receipt] {
+        verifier.verify_certified(&receipt.certified).unwrap();
+    }
 }

@@ -3,7 +3,6 @@
 use morrow_node::Config;
 use rustix::process::Signal;
 
-use super::ERASURE_TIMEOUT;
 use crate::support::{TestNetwork, wait_until};
 
 const JOINER: usize = 4;

@@ -23,9 +23,6 @@ use rustix::process::Signal;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
-/// How long a test observes that a share stays. It exceeds the 5 s between departure notices.
-const ERASURE_TIMEOUT: Duration = Duration::from_secs(15);
-
 impl TestNetwork {
     fn terminate_validators(&mut self, ids: Range<usize>) {
         for id in ids {
