@@ -1,5 +1,7 @@
 # Resharing over files
 
+Release 0.5.0 replaced this design with [fresh group keys](fresh-group-keys.md).
+
 ## Problem
 
 The key ceremony ran once. No bank could join, a departed one kept its share, and a lost key counted toward f permanently.

@@ -2,7 +2,7 @@
 
 A model's review of changes of members found it, and the documents of release 0.3.0 admitted it.
 It repeats with real processes. Member 4 replaces member 0 while member 3 is down and skipped. Copies of members 0 and 1 from before the change then run with member 3,
-and certify blocks of epoch 0 above the handover's height. This is open.
+and certify blocks of epoch 0 above the handover's height. It is now a stated assumption.
 
 ## Cause
 
@@ -37,6 +37,11 @@ Two quorums share at least f + 1 members, and an honest one stops at the handove
 A departed member that keeps its share counts toward the f of its last epoch until every remaining member has left that epoch. Honest members now keep one less often:
 see [restarts](restart-ends-departure-period.md) and [members that were down](offline-member-keeps-share.md).
 
+## With fresh group keys
+
+The three runs still hold, so member 3 still follows the fork. But the fork's blocks now have the [retired key](../fresh-group-keys.md), and nobody who knows the handover accepts them.
+Member 3 stops, and names the fork, as soon as it learns of the handover. With an updated genesis file it never votes in the old epoch.
+
 ## Tests
 
-`known_issue_old_epoch_certifies_no_block_after_its_handover` is expected to fail.
+`fork_of_an_old_quorum_does_not_verify_and_stops_the_member_that_followed_it` replaces the test that was expected to fail.

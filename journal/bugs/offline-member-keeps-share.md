@@ -32,7 +32,7 @@ or of which at most 2f peers still have the address and the identity key that it
 ## Tests
 
 `member_that_was_down_at_its_removal_erases_its_share` has the assertion that was expected to fail before. `refused_member_that_has_not_left_reports_its_share_and_keeps_it` covers the report.
-`known_issue_removed_member_that_reaches_only_f_peers_erases_its_share` is expected to fail.
+`removed_member_that_reaches_only_one_peer_erases_its_share` was expected to fail up to release 0.4.0.
 
 ## Notices of an abandoned branch
 
@@ -52,3 +52,11 @@ That also made the branch check unnecessary, which had [a fault of its own](aban
 Take two runs in which a member was down, and then reaches the same f peers, which send the same certified removal. In the first, they are honest and the removal stands.
 In the second, they are hostile, a recovery has abandoned the removal, and the share is one of the n - f that the network needs. The member has the same disk and the same messages in both.
 So any rule that erases in the first run loses a current share in the second. A kept share is reported, and its operator can delete it; an erased one is gone.
+
+## One notice is enough since release 0.5.0
+
+Two things changed. A member that has installed a generation refuses an abandoned removal by its table alone. One that has not can still be shown that removal,
+but it would also have erased its share had it been online at the handover. A generation must cope with that anyway, and now can, with a fresh key.
+
+So one verified notice from any peer that refuses the member starts the erasure. The rule that peers without a share send no notice is deleted too.
+What remains is a machine that stays off, or reaches no former peer. No message can reach it, so that is an assumption. Its share belongs to a retired key.

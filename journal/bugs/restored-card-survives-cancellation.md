@@ -30,4 +30,9 @@ Only other members' records differ, and f hostile ones must not be able to erase
 ## Tests
 
 `restored_copy_of_a_used_card_serves_no_other_change_and_is_erased` and `card_that_is_restored_to_an_empty_directory_is_erased_by_a_cancellation`.
-`known_issue_restored_spare_card_is_erased_by_a_cancellation` is expected to fail.
+A test with a spare card was expected to fail.
+
+## With fresh group keys
+
+A cancelled change now has [a key of its own](../fresh-group-keys.md), which nobody has certified. A secret that yields one of its shares is worthless, so a cancellation erases no card, and no record of use exists.
+A card's file name and the certified configuration decide its erasure, and a restore changes neither. `retired_card_that_a_backup_restores_is_erased` replaces all three tests.

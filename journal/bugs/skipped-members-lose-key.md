@@ -68,7 +68,7 @@ And a spare card that follows a change of parameters is only suspected, so opera
 `skipping_an_honest_member_beside_f_hostile_ones_loses_no_key`, `skipped_member_that_a_dealer_cheated_finishes_without_help`, `spare_card_of_a_cancelled_change_counts_as_absent`,
 `ceremony_of_release_0_3_continues_and_skips_nobody`, and the module `verifiable_encryption`.
 `member_without_a_usable_card_must_be_removed` and `nobody_deals_for_a_member_without_a_card_that_can_be_removed` cover the refusal.
-`known_issue_honest_members_keep_a_quorum_of_shares_although_one_has_no_card` now has four members instead of seven, and is expected to fail.
-So is `known_issue_nobody_deals_for_a_used_spare_card_whose_owner_can_be_removed`, which shows the second override with five members.
+Two tests of the overrides were expected to fail. [Recorded next cards](../fresh-group-keys.md) then replaced both overrides, and those tests became
+`honest_members_keep_a_quorum_of_shares_although_one_is_absent` and `absent_member_gets_its_share_after_a_cancellation`.
 
 The protocol's unit tests hide 2 of 3 repetitions, because they create thousands of dealings. The tests of the command line and one unit test use the real 32 of 224.

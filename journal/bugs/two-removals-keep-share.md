@@ -1,6 +1,6 @@
 # A member that missed two removals keeps its share
 
-This bug is open. A model that tested the fixes of recovery found it.
+Release 0.5.0 fixed it, because [one notice is now enough](offline-member-keeps-share.md#one-notice-is-enough-since-release-050). A model that tested the fixes of recovery found it.
 
 ## How it showed
 
@@ -30,4 +30,4 @@ A retired share stays until its operator deletes the key directory, which the me
 
 ## Test
 
-`known_issue_member_that_missed_two_removals_erases_its_share` is expected to fail.
+`member_that_missed_two_removals_erases_its_share` was expected to fail before that.

@@ -177,13 +177,7 @@ fn change_block(block: &mut Arc<DurableBlock>, change: impl FnOnce(&mut DurableB
 }
 
 impl Machine for WeakMachine {
-    fn handle(&mut self, now: Now, mut input: MemberInput) {
-        if let (Weakening::UnknownKeyBlamed, Input::Message { message, .. }) =
-            (self.weakening, &mut input)
-            && message.message.is_about_durable_block()
-        {
-            message.epoch = 0;
-        }
+    fn handle(&mut self, now: Now, input: MemberInput) {
         if let (Weakening::EagerExpiry, Input::Submit(submissions)) = (self.weakening, &input) {
             let lookups = submissions
                 .iter()

@@ -126,8 +126,6 @@ pub enum Weakening {
     AnyListedKey,
     /// A validator that has lost its data directory trusts the key of genesis again
     ForgottenKeys,
-    /// A durability certificate of a later epoch is verified under the latest known key
-    UnknownKeyBlamed,
 }
 
 impl Weakening {

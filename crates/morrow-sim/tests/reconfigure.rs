@@ -54,7 +54,6 @@ fn removing_any_boundary_rule_is_caught() {
         ("departed-reader", UnrestrictedReads, "disclosed-block"),
         ("stolen-retired-key", AnyListedKey, "fork"),
         ("stolen-retired-key", ForgottenKeys, "fork"),
-        ("three-missed-epochs", UnknownKeyBlamed, "honest-blamed"),
     ] {
         let scenario = load_scenario(name);
         assert_eq!(

@@ -6,6 +6,7 @@
 use morrow_types::{Handover, LogVerifier, Message, View};
 
 use super::manager::EpochManager;
+use crate::io::{Event, Output};
 
 impl EpochManager {
     /// Adopts the keys of the verified `handover`. Returns false if its epoch must not be entered.
@@ -20,11 +21,26 @@ impl EpochManager {
                 .has_departed(self.setup.member))
             && verifier.add_later_links(handover.list_key_links()).is_ok()
     }
+
+    /// Stops a validator that missed a handover, and then took blocks above it from the retired key.
+    pub(super) fn check_last_block_key(&mut self) {
+        let Some(last) = self.role.get_log().get_durable_header() else {
+            return;
+        };
+        let table = self.setup.log_verifier.get_table();
+        let row = table.get_row(last.header.height);
+        if last.header.view.get_epoch() < row.epoch {
+            let height = row.first_height;
+            self.outputs
+                .push_back(Output::Event(Event::Diverged { height }));
+        }
+    }
 }
 
 /// Verifies `handover` with the keys that its links add. It changes no state, so a job may call it.
 pub(super) fn verify_handover(verifier: &LogVerifier, handover: &Handover) -> bool {
-    verifier.clone().add_handover(handover).is_ok()
+    let verifier = verifier.clone();
+    verifier.add_handover(handover).is_ok() && verifier.has_complete_links(handover)
 }
 
 /// Returns whether `message`, from a peer in `sender_epoch`, may need the key of an epoch after `epoch`.

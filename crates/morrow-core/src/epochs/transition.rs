@@ -59,6 +59,7 @@ impl EpochManager {
         {
             return;
         }
+        self.check_last_block_key();
         self.store_handover(&handover);
         let mut next = Epoch::new(
             &self.setup.network,

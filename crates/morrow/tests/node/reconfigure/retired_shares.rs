@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::support::{TestNetwork, wait_until};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1 --wait 90";
 
@@ -99,9 +99,9 @@ fn member_that_restarts_after_its_removal_erases_its_share() {
 }
 
 /// Member 1 is the one hostile member, member 0 leaves with a copy of its keys, and member 3 is honest.
+/// That breaks the bound on departed members, so member 3 follows them.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_old_epoch_certifies_no_block_after_its_handover() {
+fn fork_of_an_old_quorum_does_not_verify_and_stops_the_member_that_followed_it() {
     let mut network = prepare_replacement();
     for id in 0..4 {
         network.stop_validator(id, Signal::TERM);
@@ -118,14 +118,21 @@ fn known_issue_old_epoch_certifies_no_block_after_its_handover() {
     network.read_output(&format!("{SUBMIT} --skip 3"));
     network.wait_for_metric(2, "morrow_epoch", 1.0);
     let height = network.get_metric(2, "morrow_durable_height");
+    network.read_output("genesis update --directory .");
     for id in [0, 1, 2, 4] {
         network.stop_validator(id, Signal::KILL);
     }
     network.run_script("rm -r validator-0 validator-1; mv copies/* .");
     network.start_validators([0, 1, 3].into_iter());
-    let is_in_old_epoch = || network.get_metric(3, "morrow_epoch") == 0.0;
-    wait_until("member 3 leaves epoch 0, or passes its end", || {
-        !is_in_old_epoch() || network.get_metric(3, "morrow_durable_height") > height
+    wait_until("member 3 passes the end of epoch 0", || {
+        network.get_metric(3, "morrow_durable_height") > height
     });
-    assert!(!is_in_old_epoch(), "known issue: the log has forked");
+    let output = network.run_client("archive export --data-directory validator-3/data --genesis genesis.json --output fork.archive");
+    assert_failure(&output, 1, "certificate");
+
+    for id in [2, 4] {
+        network.spawn(id, network.create_validator_command(id));
+    }
+    network.wait_for_log(3, "the log has forked");
+    assert!(!network.wait_for_exit(3).success());
 }
