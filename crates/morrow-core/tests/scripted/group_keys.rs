@@ -1,0 +1,151 @@
+//! Which handovers and certificates a member accepts while group keys change.
+
+use std::sync::Arc;
+
+use morrow_core::{Input, Sender};
+use morrow_crypto::{Dealing, Digest, Model, deal_keys};
+use morrow_types::*;
+
+use crate::cluster::Cluster;
+
+/// Returns the key of `epoch`. That of epoch 0 is the cluster's.
+fn deal_epoch_key(epoch: u64) -> Dealing {
+    deal_keys::<Model>(4, 3, [7 + epoch as u8; 32])
+}
+
+fn certify_header(cluster: &Cluster, header: LogHeader, key_epoch: u64) -> CertifiedHeader {
+    let statement = header
+        .to_subject()
+        .to_certificate_statement(&cluster.network);
+    CertifiedHeader {
+        header,
+        certificate: deal_epoch_key(key_epoch).sign(&statement.vote),
+    }
+}
+
+/// Returns the handover into `epoch` of a log in which every epoch has a fresh key.
+fn create_handover(cluster: &Cluster, epoch: u64) -> Handover {
+    let mut change = Change {
+        epoch,
+        ..cluster.genesis.create_change()
+    };
+    change.set_fresh_key(Vec::new());
+    let configuration = Configuration {
+        change,
+        threshold: deal_epoch_key(epoch).public,
+    };
+    let lane_indexes = vec![get_base_index(epoch); 4];
+    let header = LogHeader {
+        height: Height(1000 * epoch),
+        view: View::from_epoch(epoch),
+        timestamp_ms: cluster.get_now().unix_ms,
+        proposal: configuration.compute_digest(),
+        previous: Digest::ZERO,
+        first_sequence: 1,
+        transfer_count: 0,
+        transfer_bytes: 0,
+        transfers_root: MerkleTree::new(Vec::new()).get_root(),
+        lanes_digest: hash_lane_indexes(&lane_indexes),
+    };
+    Handover {
+        certified: certify_header(cluster, header, epoch - 1),
+        lane_indexes,
+        configuration: Arc::new(configuration),
+        earlier_links: (1..epoch)
+            .filter_map(|earlier| create_handover(cluster, earlier).to_key_link())
+            .collect(),
+    }
+}
+
+fn start_isolated_member() -> Cluster {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(3000);
+    cluster.set_filter(|from, to, _| from != 0 && to != 0);
+    cluster.run_for(100);
+    cluster
+}
+
+fn send_in_epoch(cluster: &mut Cluster, epoch: u64, message: Message) {
+    let from = Sender::from(&cluster.genesis.change.members[3]);
+    cluster.handle(
+        0,
+        Input::Message {
+            from,
+            message: Envelope::new(epoch, message),
+        },
+    );
+    cluster.run_for(2000);
+}
+
+/// Returns the epoch of member 0 after it has requested and received `handover`.
+fn offer_handover(cluster: &mut Cluster, handover: Handover) -> u64 {
+    cluster.expected_configuration = Some(handover.configuration.clone());
+    send_in_epoch(cluster, 9, Message::Heartbeat(Progress::default()));
+    send_in_epoch(cluster, 9, Message::Handover(Arc::new(handover)));
+    cluster.get_status(0).epoch
+}
+
+#[test]
+fn latest_handover_proves_every_missed_key() {
+    let mut cluster = start_isolated_member();
+    let handover = create_handover(&cluster, 4);
+    let mut incomplete = handover.clone();
+    incomplete.earlier_links.remove(1);
+    assert_eq!(offer_handover(&mut cluster, incomplete), 0);
+    assert_eq!(offer_handover(&mut cluster, handover), 4);
+}
+
+#[test]
+fn handover_without_the_link_of_a_known_key_is_not_stored() {
+    let mut cluster = start_isolated_member();
+    let [first, second] = [1, 2].map(|epoch| create_handover(&cluster, epoch));
+    assert_eq!(offer_handover(&mut cluster, first), 1);
+    let stripped = Handover {
+        earlier_links: Vec::new(),
+        ..second.clone()
+    };
+    assert_eq!(offer_handover(&mut cluster, stripped), 1);
+    assert_eq!(offer_handover(&mut cluster, second), 2);
+}
+
+#[test]
+fn retired_key_certifies_no_later_epoch_at_any_height() {
+    let mut cluster = start_isolated_member();
+    let first = create_handover(&cluster, 1);
+    assert_eq!(offer_handover(&mut cluster, first.clone()), 1);
+    let mut retired = (*cluster.genesis).clone();
+    retired.change.epoch = 2;
+    for configuration in [
+        Arc::new(retired),
+        create_handover(&cluster, 2).configuration,
+    ] {
+        for (height, view_epoch) in [(999, 0), (999, 2), (1000, 1), (1000, 2), (1001, 2)] {
+            let header = LogHeader {
+                height: Height(height),
+                view: View::from_epoch(view_epoch),
+                proposal: configuration.compute_digest(),
+                ..first.certified.header
+            };
+            let forged = Handover {
+                certified: certify_header(&cluster, header, 0),
+                configuration: configuration.clone(),
+                ..first.clone()
+            };
+            assert_eq!(offer_handover(&mut cluster, forged), 1, "{header:?}");
+        }
+    }
+}
+
+#[test]
+fn certificate_of_an_unknown_key_is_an_offense_only_within_the_epoch() {
+    for (sender_epoch, offender_count) in [(1, 0), (0, 1)] {
+        let mut cluster = start_isolated_member();
+        let header = create_handover(&cluster, 2).certified;
+        send_in_epoch(
+            &mut cluster,
+            sender_epoch,
+            Message::Certificate(Arc::new(header.to_certificate())),
+        );
+        assert_eq!(cluster.get_status(0).offenders.len(), offender_count);
+    }
+}
