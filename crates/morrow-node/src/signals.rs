@@ -55,7 +55,9 @@ fn describe_participation(status: &Status) -> String {
             "no quorum has installed the new generation with `morrow recover install` and started"
                 .to_owned()
         }
-        Participation::BelowMinEpoch => format!("epoch {epoch} is below --min-epoch"),
+        Participation::BelowMinEpoch => {
+            format!("epoch {epoch} is below --min-epoch, or precedes a known group key")
+        }
     }
 }
 

@@ -42,7 +42,7 @@ pub fn load_group_keys(config: &Config, verifier: &LogVerifier) -> Result<()> {
         .with_context(|| format!("{} conflicts with {genesis_path}", path.display()))?;
     ensure!(
         verifier.get_table().get_generation() == trusted.get_generation(),
-        "{} has generation {}, which is later than that of {genesis_path}; install the current genesis file",
+        "the genesis file is outdated: {} has generation {}, which is later than that of {genesis_path}",
         path.display(),
         stored.get_generation()
     );

@@ -128,11 +128,7 @@ impl MemberKeys {
             let loaded = StoredIdentity::load(config);
             result = result.and(loaded.map(|identity| self.identity = identity));
         }
-        // An abandoned card's wrapping key may be destroyed, which must not fail `--check`.
-        if let Err(error) = self.load_card_identities(config) {
-            tracing::debug!("{error:#}");
-        }
-        result.and(process_all(list_share_directories(config)?, |directory| {
+        result = result.and(process_all(list_share_directories(config)?, |directory| {
             self.load_share(config, directory.join(KEY_FILE_NAME), || {
                 let configuration = require_configuration(&directory)?;
                 let public_path = directory.join(CONFIGURATION_FILE_NAME);
@@ -144,7 +140,12 @@ impl MemberKeys {
                 );
                 Ok((configuration, public_path))
             })
-        }))
+        }));
+        // An abandoned card's wrapping key may be destroyed, which must not fail `--check`.
+        if let Err(error) = self.load_card_identities(config) {
+            tracing::debug!("{error:#}");
+        }
+        result
     }
 
     /// Adds the identity key of every card, and returns the first error.

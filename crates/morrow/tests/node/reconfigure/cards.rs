@@ -191,6 +191,7 @@ async fn absent_member_gets_its_share_after_a_cancellation() {
             "reconfigure submit --directory . --channel {channel} --skip 3 --wait 90"
         ));
     }
+    network.run_members(3..4, "step --channel second");
     network.run_members(3..4, "finish --channel second");
     network.start_validators(3..4);
     wait_until("one share and the recorded card remain", || {

@@ -48,7 +48,7 @@ fn refresh_adds_a_key_to_the_genesis_file_and_a_change_of_parameters_does_not() 
 fn wiped_validator_takes_no_block_of_a_retired_key_above_its_handover() {
     let mut network = TestNetwork::start(&[]);
     network.terminate_validators(0..4);
-    network.run_script("mkdir snapshots; mv validator-[012] snapshots; cp -Rp snapshots/* .");
+    network.run_script("mkdir snapshots; mv validator-[012] snapshots; cp -Rp snapshots/* .; cp genesis.json snapshots");
     network.run_script(
         "for path in validator-[012]; do ln -f snapshots/$path/data/votes.log $path/data; done",
     );

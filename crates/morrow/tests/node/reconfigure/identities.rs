@@ -143,7 +143,7 @@ fn replace_identity_of_stopped_member() -> TestNetwork {
 #[test]
 fn refused_member_that_has_not_left_reports_its_share_and_keeps_it() {
     let mut network = replace_identity_of_stopped_member();
-    network.run_script("rm -r validator-3/epochs; morrow reconfigure propose --directory . --channel next --lane-weight 0=2");
+    network.run_script("rm -r validator-3/epochs validator-3/cards; morrow reconfigure propose --directory . --channel next --lane-weight 0=2");
     // A second handover ends the admission of the replaced key.
     network.approve_change(0..3, "next");
     for command in ["ready", "skip --members 3"] {

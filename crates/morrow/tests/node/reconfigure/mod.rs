@@ -15,7 +15,6 @@ mod turnover;
 mod upgrade;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use morrow_ceremony::reconfigure::compute_confirmation_code;
 use morrow_dkg::ChangeFile;

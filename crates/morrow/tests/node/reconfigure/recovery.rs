@@ -73,7 +73,7 @@ async fn absent_operator_obtains_its_share_after_the_handover() {
         .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
     network.approve_change(0..3, "c");
     for (flags, expected) in [
-        ("", "Waiting for reviews from: validator-3"),
+        ("", "Waiting for dealings from: validator-3"),
         (
             " --skip-late reviews",
             "Waiting for approvals from: validator-3",

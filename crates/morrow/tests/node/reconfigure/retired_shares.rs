@@ -118,7 +118,9 @@ fn fork_of_an_old_quorum_does_not_verify_and_stops_the_member_that_followed_it()
     network.read_output(&format!("{SUBMIT} --skip 3"));
     network.wait_for_metric(2, "morrow_epoch", 1.0);
     let height = network.get_metric(2, "morrow_durable_height");
-    network.read_output("genesis update --directory .");
+    network.run_script(
+        "cp genesis.json updated.json; morrow genesis update --directory . --genesis updated.json",
+    );
     for id in [0, 1, 2, 4] {
         network.stop_validator(id, Signal::KILL);
     }
@@ -127,7 +129,7 @@ fn fork_of_an_old_quorum_does_not_verify_and_stops_the_member_that_followed_it()
     wait_until("member 3 passes the end of epoch 0", || {
         network.get_metric(3, "morrow_durable_height") > height
     });
-    let output = network.run_client("archive export --data-directory validator-3/data --genesis genesis.json --output fork.archive");
+    let output = network.run_client("archive export --data-directory validator-3/data --genesis updated.json --output fork.archive");
     assert_failure(&output, 1, "certificate");
 
     for id in [2, 4] {

@@ -149,7 +149,7 @@ fn replace_every_founder(mut network: TestNetwork) {
         wait_until("only the current share remains", || {
             network.count_sharings(id) == 1
         });
-        assert_eq!(network.get_path(id, "cards").read_dir().unwrap().count(), 0);
+        assert_eq!(network.count_card_secrets(id), 2);
         network.stop_validator(id, Signal::TERM);
     }
     let _devnet = Devnet::spawn(network.create_client_command("devnet --directory ."));

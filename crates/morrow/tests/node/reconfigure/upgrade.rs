@@ -1,6 +1,6 @@
 //! Networks with resharings of earlier versions change again. Each fixture has a `README.md`.
 
-use morrow_types::ValidatorIndex;
+use morrow_types::{Genesis, ValidatorIndex};
 use serde_json::json;
 
 use crate::support::{TestNetwork, assert_failure, wait_until};
@@ -73,6 +73,12 @@ async fn network_that_version_0_2_reconfigured_opens_and_changes_again() {
 async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
     let mut network = extract_network("resharings-v4");
     network.run_script("cp genesis.json original.json");
+    network.spawn(1, network.create_validator_command(1));
+    network.wait_for_log(1, "ignoring a submitted resharing");
+    network.wait_for_metric(1, "morrow_epoch", 3.0);
+    network.terminate_validators(1..2);
+    // Every extracted vote log is a copy.
+    network.read_output("recover rehearse --directory .");
     network.start_validators(1..5);
     for line in [
         "step --channel pending",
@@ -83,11 +89,10 @@ async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
     }
     let output = network.run_client("reconfigure submit --directory . --channel pending");
     assert_failure(&output, 1, "is a resharing of an earlier release");
-    network.wait_for_log(1, "ignoring a submitted resharing");
 
     network.read_output("reconfigure rehearse --directory . --add 1 --remove 3 --no-submit");
     network.spawn(5, network.create_validator_command(5));
-    network.read_output("reconfigure submit --directory . --channel changes/4-1 --wait 90");
+    network.run_script("morrow reconfigure submit --directory . --channel changes/* --wait 90");
     network.read_output("reconfigure rehearse --directory . --timeout 90");
     for id in [1, 2, 4, 5] {
         network.wait_until_only_current_secrets_remain(id);
@@ -96,7 +101,12 @@ async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
         network.list_secret_files(3).is_empty()
     });
     let receipt = network.submit_with_generated_id().await;
-    assert_eq!(receipt.certified.header.view.get_epoch(), 5);
+    let (genesis, _) = Genesis::load(&network.get_genesis_path()).unwrap();
+    let table = genesis.to_trust_table().unwrap();
+    assert_ne!(
+        table.get_row(receipt.certified.header.height).group_key,
+        genesis.threshold.get_group_key()
+    );
 
     network.wait_until_ready(5);
     for epoch in 0..4 {
@@ -116,5 +126,5 @@ async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
         );
     }
     network.read_output("archive verify blocks.archive --genesis genesis.json");
-    network.read_output("archive export --data-directory validator-5/data --genesis original.json --from-height 1 --output new.archive");
+    network.read_output("archive export --data-directory validator-5/data --genesis genesis.json --from-height 1 --output new.archive");
 }
