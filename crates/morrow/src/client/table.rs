@@ -18,6 +18,7 @@ pub struct Row<'a> {
     pub source: &'a str,
     /// False for a last row without a line break, which may have been cut.
     pub is_terminated: bool,
+    pub delimiter: u8,
 }
 
 impl Row<'_> {
@@ -77,7 +78,8 @@ impl Row<'_> {
 
 /// Passes each row of the file at `path` to `handle_row`. The header must have every `required`
 /// column and may have the `optional` ones, in any order and letter case. Any other column is
-/// refused, because ignoring one such as `sender` would change the meaning of a payment.
+/// refused, because ignoring one such as `sender` would change the meaning of a payment. In a
+/// column such as `a|b`, either name will do.
 pub fn read_table(
     path: &Path,
     required: &[&str],
@@ -96,7 +98,7 @@ fn read_rows(
 ) -> Result<()> {
     let file = File::open(path)?;
     let version = read_file_version(&file)?;
-    let mut reader = open_reader(&file)?;
+    let (mut reader, delimiter) = open_reader(&file)?;
     let (mut record, mut source) = (csv::StringRecord::new(), Vec::new());
     let mut header: Option<Vec<String>> = None;
     while reader
@@ -116,6 +118,7 @@ fn read_rows(
                     columns,
                     record: &record,
                     source,
+                    delimiter,
                     // In a file with CRLF, the CR has already marked the end.
                     is_terminated: end_offset <= reader.get_ref().file_length
                         || source.ends_with("\r\n"),
@@ -178,25 +181,27 @@ impl<R: Read> Read for RecordingReader<R> {
 }
 
 /// Spreadsheets separate values with a comma, a semicolon or a tab, and the header shows which.
-fn open_reader(file: &File) -> Result<csv::Reader<RecordingReader<impl Read>>> {
+fn open_reader(file: &File) -> Result<(csv::Reader<RecordingReader<impl Read>>, u8)> {
     let mut file = BufReader::new(file);
     let start = file.fill_buf()?;
     let delimiter = start.iter().find(|byte| b",;\t".contains(byte));
+    let delimiter = *delimiter.unwrap_or(&b',');
     let mut builder = csv::ReaderBuilder::new();
     builder
         .has_headers(false)
         .flexible(true)
-        .delimiter(*delimiter.unwrap_or(&b','));
+        .delimiter(delimiter);
     if start.contains(&b'\n') {
         // The default ends a record at the CR of a CRLF, which makes line numbers lag by one.
         builder.terminator(csv::Terminator::Any(b'\n'));
     }
-    Ok(builder.from_reader(RecordingReader {
+    let reader = builder.from_reader(RecordingReader {
         inner: file.chain(&b"\n"[..]),
         file_length: 0,
         bytes: VecDeque::new(),
         offset: 0,
-    }))
+    });
+    Ok((reader, delimiter))
 }
 
 /// A record's own position is that of the empty lines before it, so this counts back from its `end`.
@@ -231,10 +236,11 @@ fn parse_header(
         .iter()
         .map(|name| name.trim().to_ascii_lowercase().replace(' ', "_"))
         .collect();
-    if let Some(missing) = required
-        .iter()
-        .find(|name| !columns.iter().any(|column| column == *name))
-    {
+    if let Some(missing) = required.iter().find(|name| {
+        !name
+            .split('|')
+            .any(|name| columns.iter().any(|it| it == name))
+    }) {
         let found: String = columns.join(",").chars().take(200).collect();
         bail!(
             "column {missing} is missing: found {found:?}, expected the header {}",
@@ -246,7 +252,9 @@ fn parse_header(
         .enumerate()
         .filter(|(_, name)| !name.is_empty())
     {
-        let is_known = required.contains(&column.as_str()) || optional.contains(&column.as_str());
+        let is_known = (required.iter().chain(optional))
+            .flat_map(|names| names.split('|'))
+            .any(|name| name == column);
         ensure!(
             is_known,
             "unknown column {column:?}; expected only {}",

@@ -57,32 +57,27 @@ impl FileArguments {
         let (mut chunks, mut orders, mut totals) =
             (Vec::new(), Vec::new(), ControlTotals::default());
         let mut references = HashSet::new();
-        let required = ["reference", "receiver", "currency"];
-        read_table(
-            path,
-            &required,
-            &["amount", "decimal_amount", "memo"],
-            |row| {
-                ensure!(
-                    totals.row_count < MAX_ROW_COUNT,
-                    "the file has more than {MAX_ROW_COUNT} rows"
-                );
-                self.check_row_end(&row)?;
-                let reference = parse_new_reference(&row, &mut references)?;
-                let payment = parse_payment(&row)?;
-                totals.add_payment(&payment);
-                orders.push(Order {
-                    is_repeat_allowed: allowed_repeats.contains(&reference),
-                    reference,
-                    origin: Origin::File { created },
-                    payment,
-                });
-                if orders.len() == ROWS_PER_CHUNK {
-                    chunks.push(orders.drain(..).collect());
-                }
-                Ok(())
-            },
-        )?;
+        let required = ["reference", "receiver", "amount|decimal_amount", "currency"];
+        read_table(path, &required, &["memo"], |row| {
+            ensure!(
+                totals.row_count < MAX_ROW_COUNT,
+                "the file has more than {MAX_ROW_COUNT} rows"
+            );
+            self.check_row_end(&row)?;
+            let reference = parse_new_reference(&row, &mut references)?;
+            let payment = parse_payment(&row)?;
+            totals.add_payment(&payment);
+            orders.push(Order {
+                is_repeat_allowed: allowed_repeats.contains(&reference),
+                reference,
+                origin: Origin::File { created },
+                payment,
+            });
+            if orders.len() == ROWS_PER_CHUNK {
+                chunks.push(orders.drain(..).collect());
+            }
+            Ok(())
+        })?;
         ensure!(totals.row_count > 0, "{} has no rows", path.display());
         chunks.extend((!orders.is_empty()).then(|| orders.into()));
         totals.check_count(self.expected_count)?;
@@ -151,7 +146,17 @@ fn parse_amount(row: &Row, currency: Currency) -> Result<u64> {
     }
     check_split_amount(row, "decimal_amount")?;
     let text = row.get_text("decimal_amount").trim();
-    parse_decimal_amount(text, currency).with_context(|| format!("invalid decimal_amount {text:?}"))
+    let amount = parse_decimal_amount(text, currency)
+        .with_context(|| format!("invalid decimal_amount {text:?}"))?;
+    // The locales with another delimiter write one thousand as 1.000.
+    ensure!(
+        row.delimiter == b','
+            || text
+                .split_once('.')
+                .is_none_or(|(_, decimals)| decimals.len() != 3),
+        "the point in decimal_amount {text:?} may mark thousands or decimals; remove it, or write {text}0"
+    );
+    Ok(amount)
 }
 
 fn check_comment_marker(row: &Row) -> Result<()> {

@@ -86,7 +86,11 @@ fn decimal_amount_follows_the_exponent_of_its_currency() {
         ),
         (
             "reference,receiver,currency\na,KEY,EUR\n",
-            "exactly one of the columns",
+            "amount|decimal_amount is missing",
+        ),
+        (
+            "reference;receiver;decimal_amount;currency\na;KEY;1.250;KWD\n",
+            "may mark thousands",
         ),
     ] {
         assert_failure(
