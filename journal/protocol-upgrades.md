@@ -64,6 +64,9 @@ The last row is one run, with all processes on four cores of a busy machine and 
 
 `reconfigure submit --wait` ended with an error if it polled while every validator was restarting, although the upgrade succeeded. It now fails early only if another change has won.
 
+The first test of a withheld certificate on real processes proved too little. With notices disabled, the second honest member still switched, because the recipient serves the
+handover in the old protocol until it stops. The test now kills that member before the delivery, and then times out without notices.
+
 ## What remains
 
 - A check's result can be a minute old at the handover. If a recovery from lost state falls into that minute, a binary that would refuse the log is executed anyway.
