@@ -58,6 +58,8 @@ pub fn finish_ceremony(
     }
     store.keys.mark_genesis_share(&store.config)?;
     save_group_keys(&store.config, &store.verifier.get_table())?;
+    // A member that has missed an upgrade still starts the earlier binary, which cannot read this share.
+    morrow_node::record_protocol_version(&store.config, current.change.protocol_version);
     let directory = save_epoch_keys(&store.config, &next, &keys)?;
     if is_joiner {
         replace_file(

@@ -363,6 +363,11 @@ fn joiner_of_an_upgraded_network_needs_no_second_binary() {
     let mut network = TestNetwork::start(&[]);
     network.upgrade_members(CURRENT, 0..4);
     network.read_output("reconfigure rehearse --directory . --add 1 --timeout 90");
+    let expected = format!("{CURRENT} {CURRENT}\n");
+    assert_eq!(
+        network.read_file("validator-4/protocol-version"),
+        expected.as_bytes()
+    );
     network.start_validators(4..5);
     network.wait_until_voting_under(CURRENT, 0..5);
 }
