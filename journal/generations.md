@@ -26,6 +26,7 @@ Abandoned certificates stayed valid, so validators, clients, observers and payer
 | **A signed document whose hash is the signing domain** | Chosen. [The manual](../docs/recovery.md#why-it-is-safe) lists its rules, each with the naive variant that the simulator breaks. |
 
 The cost: moving more than f validators at once now needs the procedure, and every reader must install a file.
+The fault harness cannot run its clients across a generation, so its fault `wipe-quorum` became a test with `bench load` and `bench check`.
 
 ## Decisions within it
 

@@ -108,11 +108,7 @@ def check_validators(
         audits = [Report(**json.loads((records / f"audit-{i}.json").read_text())) for i in samples]
         check_audits(audits, len(headers), report)
     check_leaders(samples, report)
-    # `--accept-lost-votes` may contradict a forgotten vote.
-    forgetful = {
-        i for fault in faults if fault["name"] == "wipe-quorum" for i in fault["validators"]
-    }
-    check_blame(records, samples, samples.keys() - forgetful, report)
+    check_blame(records, samples, set(samples), report)
     check_output(records, list(samples), report)
     timeline = merge_samples(samples)
     check_liveness(timeline, headers, faults, tolerated_count, options.stall_limit_seconds, report)

@@ -66,30 +66,6 @@ def wipe_disks(processes: Processes, victims: list[int], rng: random.Random) -> 
 
 
 @contextmanager
-def wipe_too_many_disks(
-    processes: Processes, victims: list[int], rng: random.Random
-) -> Iterator[None]:
-    """Expects the victims to abstain, then follows the operator's steps for more than f losses."""
-    network = processes.network
-    with wipe_disks(processes, victims, rng):
-        pass
-    survivors = network.fetch_samples(network.list_validators(frozenset(victims)))
-    height = max(sample["durable_height"] for sample in survivors.values())
-    network.wait_until(victims, lambda s: s["durable_height"] >= height, f"at height {height}")
-    yield
-    for index, sample in network.fetch_samples(victims).items():
-        if sample["is_voting"]:
-            raise HarnessError(f"validator {index} votes although {len(victims)} lost their state")
-    processes.terminate_validators(victims)
-    processes.start_validators(victims, "--accept-lost-votes")
-    network.wait_until_recovered(victims)
-    for index in victims:
-        with stop_processes(processes, [index], rng):
-            pass
-        network.wait_until_recovered([index])
-
-
-@contextmanager
 def corrupt_disks(processes: Processes, victims: list[int], rng: random.Random) -> Iterator[None]:
     with kill_processes(processes, victims, rng):
         for index in victims:
@@ -193,7 +169,6 @@ FAULT_KINDS = {
     "corrupt": FaultKind(corrupt_disks, "tolerated"),
     "crash-loop": FaultKind(add_interrupted_starts(kill_processes), "all"),
     "interrupted-wipe": FaultKind(add_interrupted_starts(wipe_disks), "tolerated"),
-    "wipe-quorum": FaultKind(wipe_too_many_disks, "blocking"),
     "blocked-sync": FaultKind(block_syncs, "tolerated", install_disk_shim, "continue"),
     "blocked-sync-all": FaultKind(block_syncs, "all", install_disk_shim),
     "forget-peers": FaultKind(forget_peers, "all", install_proxy),
@@ -203,10 +178,8 @@ FAULT_KINDS = {
     **{f"clock-{name}": create_clock_fault(*step, False) for name, step in CLOCK_STEPS.items()},
     **{f"restart-{name}": create_clock_fault(*step, True) for name, step in CLOCK_STEPS.items()},
 }
-# `wipe-quorum` gives up the no-fork guarantee, and a setup changes the whole run.
-DEFAULT_FAULTS = [
-    name for name, kind in FAULT_KINDS.items() if name != "wipe-quorum" and not kind.setup
-]
+# A setup changes the whole run.
+DEFAULT_FAULTS = [name for name, kind in FAULT_KINDS.items() if not kind.setup]
 
 
 def inject_fault(

@@ -64,7 +64,9 @@ def start_network(
         # The names are part of the network id, to which the initial vote logs are bound.
         for index in network.list_validators():
             shutil.rmtree(processes.get_data_directory(index))
-        processes.start_validators(network.list_validators(), "--accept-lost-votes")
+        command = [binary, "recover", "rehearse", "--directory", network.directory]
+        subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+        processes.start_validators(network.list_validators())
         network.wait_until_recovered(network.list_validators(byzantine))
         connection = network.create_http_connection(0)
         for page in pages:

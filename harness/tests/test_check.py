@@ -281,10 +281,7 @@ class ValidatorsTest(CheckTest):
         sample["is_whole"] = False
         self.assert_violations()
 
-    def test_accepts_blame_only_for_accepted_lost_votes(self) -> None:
-        self.record.faults = [Fault(name="wipe-quorum", validators=[0, 1], start=10, end=12)]
-        self.record.evidence = [{"validator": 1}]
-        self.assert_violations()
+    def test_detects_evidence_against_an_honest_validator(self) -> None:
         self.record.evidence = [{"validator": 2}]
         self.assert_violations("honest-blamed")
 

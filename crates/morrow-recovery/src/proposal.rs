@@ -8,6 +8,7 @@ use morrow_types::{
     KeptSegment, LogHeader, LogVerifier, get_quorum,
 };
 
+use crate::validator::MAX_SKIPPED_EPOCHS;
 use crate::{RecoveryError, Report};
 
 /// The proposer's choices.
@@ -44,9 +45,11 @@ pub fn propose_generation(
     let base = (options.configuration.clone())
         .unwrap_or_else(|| get_kept_configuration(genesis, kept_handover.as_deref()));
     // Key files are ordered by epoch, so the new one follows the abandoned ones too.
+    let known_epoch =
+        (parent.iter().map(|it| it.configuration.change.epoch)).fold(base.change.epoch, u64::max);
     let last_epoch = (headers.clone().map(|it| it.view.get_epoch()))
-        .chain(parent.map(|it| it.configuration.change.epoch))
-        .fold(base.change.epoch, u64::max);
+        .fold(known_epoch, u64::max)
+        .min(known_epoch + MAX_SKIPPED_EPOCHS);
     let configuration = create_successor(&base, last_epoch + 1);
     // Approvers would refuse the time of an abandoned block that is far ahead of their clocks.
     let max_ms = now_ms + network.parameters.clock_skew_ms;

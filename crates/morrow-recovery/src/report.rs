@@ -35,10 +35,11 @@ impl Report {
     /// Returns whether `verifier` accepts the handover and the block.
     pub(crate) fn has_valid_proofs(&self, verifier: &LogVerifier) -> bool {
         let verifier = verifier.clone();
-        (self.handover.iter()).all(|handover| verifier.add_handover(handover).is_ok())
-            && self.last_block.iter().all(|block| {
-                hash_lane_indexes(&block.lane_indexes) == block.certified.header.lanes_digest
-                    && verifier.verify_certified(&block.certified).is_ok()
-            })
+        (self.handover.iter()).all(|handover| {
+            verifier.add_handover(handover).is_ok() && verifier.has_complete_links(handover)
+        }) && self.last_block.iter().all(|block| {
+            hash_lane_indexes(&block.lane_indexes) == block.certified.header.lanes_digest
+                && verifier.verify_certified(&block.certified).is_ok()
+        })
     }
 }

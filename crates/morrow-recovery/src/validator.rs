@@ -14,6 +14,9 @@ use crate::segments::{matches_segments, read_segments};
 use crate::voted_height::find_voted_height;
 use crate::{RecoveryError, Report, enter_generation};
 
+/// Room for abandoned epochs that this member has not seen. A proposer must not use up the epoch numbers.
+pub(crate) const MAX_SKIPPED_EPOCHS: u64 = 32;
+
 /// What a member accepts beyond a generation that changes and loses nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Consent<'a> {
@@ -179,10 +182,15 @@ impl<'a> StoppedValidator<'a> {
     ) -> Result<(), RecoveryError> {
         let next = &*generation.configuration;
         let kept = get_kept_configuration(self.genesis, generation.kept_handover.as_deref());
+        let parent_epoch =
+            (self.genesis.get_latest_generation()).map_or(0, |it| it.configuration.change.epoch);
+        let is_successor = |base: &Configuration| {
+            let max_epoch = base.change.epoch.max(parent_epoch) + 1 + MAX_SKIPPED_EPOCHS;
+            (base.change.epoch + 1..=max_epoch).contains(&next.change.epoch)
+                && create_successor(base, next.change.epoch) == *next
+        };
         let mut bases = consent.share_configuration.into_iter().chain([&*kept]);
-        if next.change.find_index(self.member).is_some()
-            && !bases.any(|base| create_successor(base, next.change.epoch) == *next)
-        {
+        if next.change.find_index(self.member).is_some() && !bases.any(is_successor) {
             return Err(RecoveryError::UnknownConfiguration);
         }
         let (kept_height, voted_height) = (generation.get_kept_height(), self.get_voted_height());

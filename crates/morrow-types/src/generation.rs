@@ -229,6 +229,7 @@ impl Generation {
         }
         if let Some(handover) = &self.kept_handover {
             verifier.add_handover(handover)?;
+            check_field("kept_handover", verifier.has_complete_links(handover))?;
         }
         check_field(
             "kept",

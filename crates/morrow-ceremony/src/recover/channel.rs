@@ -12,7 +12,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use morrow_recovery::{ProposalOptions, Report, propose_generation};
-use morrow_types::{Generation, Genesis, LogVerifier, MAX_MEMBER_IDS, MemberId, SignedGeneration};
+use morrow_types::{
+    Generation, Genesis, LogVerifier, MAX_MEMBER_IDS, MAX_TEXT_FILE_BYTES, MemberId,
+    SignedGeneration,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,8 +23,6 @@ use crate::files::{format_json, read_untrusted_file, replace_file, strip_byte_or
 use crate::reconfigure::SignatureSet;
 
 const GENERATION_FILE_NAME: &str = "generation.json";
-/// A file for the largest network, after the most key changes, has less than half of this.
-const MAX_FILE_BYTES: usize = 16 << 20;
 
 /// The files of one recovery.
 pub struct RecoveryChannel(PathBuf);
@@ -104,7 +105,7 @@ impl RecoveryChannel {
 
     fn read_file<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         let path = self.0.join(name);
-        read_untrusted_file(&path, MAX_FILE_BYTES)
+        read_untrusted_file(&path, MAX_TEXT_FILE_BYTES as usize)
             .and_then(|bytes| Ok(serde_json::from_slice(strip_byte_order_mark(&bytes))?))
             .with_context(|| format!("cannot read {}", path.display()))
     }

@@ -86,7 +86,10 @@ impl RecoveringMember {
         let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
         let consent = self.get_consent(generation, abandoned_height);
         StoppedValidator::accept_generation(disk(), &genesis, &verifier, self.id, consent)?;
-        replace_genesis_file(&store.config.genesis, &genesis)?;
+        // Another user may own the file, and have installed the generation there.
+        if genesis != store.genesis {
+            replace_genesis_file(&store.config.genesis, &genesis)?;
+        }
         Ok(enter_generation(
             disk(),
             &genesis,

@@ -288,3 +288,60 @@ fn network_of_version_1_keeps_its_blocks_and_evidence_in_a_new_generation() {
         !export(&network, 1).is_empty()
     });
 }
+
+#[test]
+fn power_cut_under_load_and_more_than_f_wipes_lose_no_receipt() {
+    let mut network = TestNetwork::start(&[]);
+    let line =
+        "bench load --directory . --rate 500 --duration 6 --timeout 1 --history history.jsonl";
+    let mut command = network.create_client_command(line);
+    let load = std::thread::spawn(move || command.output().unwrap());
+    wait_until("the load has receipts", || {
+        network.read_ordered_transfers().len() > 500
+    });
+    (0..4).for_each(|index| network.signal_validator(index, Signal::KILL));
+    (0..4).for_each(|index| _ = network.wait_for_exit(index));
+    network.run_script("rm -r validator-[01]/data");
+    network.start_new_generation();
+    load.join().unwrap();
+    let history = parse_json_lines(&network.read_file("history.jsonl"));
+    assert!(
+        history
+            .iter()
+            .filter(|it| it["status"] == "acknowledged")
+            .count()
+            > 250
+    );
+    network.check_common_log();
+    for index in 0..4 {
+        let node = network.get_node_flag(index);
+        network.read_output(&format!(
+            "bench check --genesis genesis.json {node} --history history.jsonl"
+        ));
+    }
+}
+
+/// Like a snapshot, a hard link keeps the creation time of the vote log.
+#[test]
+fn undeclared_rollback_of_a_quorum_is_named_as_a_fork_and_repaired() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_founders(Signal::TERM);
+    network.run_script("for id in 0 1 2; do cp -a validator-$id $id; ln -f validator-$id/data/votes.log $id/data; done");
+    network.start_validators(0..4);
+    let height = network.write_receipt("original.json");
+    network.read_blocks(3, height + 100);
+    network.stop_founders(Signal::TERM);
+    network.run_script("for id in 0 1 2; do rm -r validator-$id; mv $id validator-$id; done");
+    network.start_validators(0..3);
+    network.read_blocks(0, height);
+    network.spawn_validators(3..4);
+    wait_until("a validator names the fork", || {
+        (0..4).any(|index| network.read_log(index).contains("the log has forked"))
+    });
+
+    network.stop_founders(Signal::KILL);
+    network.run_script("rm -r validator-[012]/data");
+    network.start_new_generation();
+    network.check_common_log();
+    assert!(network.is_receipt_valid("original.json"));
+}

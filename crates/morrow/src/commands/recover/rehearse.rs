@@ -46,7 +46,7 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
     }
     let channel = RecoveryChannel::new(&channel_path);
 
-    let reports = prepare_members(&members, &channel, Height(0))?;
+    let mut reports = prepare_members(&members, &channel, Height(0))?;
     let height = reports
         .iter()
         .map(|it| it.voted_height)
@@ -57,10 +57,15 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
         let ids = Vec::from_iter(members.drain(..).map(|member| member.get_id()));
         run_on_main_thread(catch_up(&directory, &genesis.to_network(), &ids, height))?;
         members = open_members(&directory)?;
-        prepare_members(&members, &channel, Height(0))?;
+        reports = prepare_members(&members, &channel, Height(0))?;
     }
 
-    let mut options = ProposalOptions::default();
+    // Finalized blocks stay uncertified if no quorum has the shares of their epoch.
+    let durable_height = reports.iter().map(|it| it.durable_height).max();
+    let mut options = ProposalOptions {
+        kept_height: durable_height.filter(|durable| *durable < height),
+        configuration: None,
+    };
     let mut generation = channel.propose_generation(&genesis, &verifier, &options);
     if !(generation.as_ref()).is_ok_and(|it| has_quorum_of_shares(&members, &it.configuration)) {
         // The data may precede a change of members whose predecessors have erased their shares.
@@ -166,18 +171,25 @@ fn install_generation(
     channel: &RecoveryChannel,
     generation: &Generation,
 ) -> Result<()> {
+    let get_abandoned_height = |member: &RecoveringMember| {
+        let height = generation.find_report(member.get_id())?.voted_height;
+        (height > generation.get_kept_height()).then_some(height)
+    };
     let log_failure = |member: &RecoveringMember, error: &anyhow::Error| {
         tracing::warn!("member {}: {error:#}", member.get_id());
     };
-    members.par_iter().for_each(|member| {
-        if let Err(error) =
-            member.approve_generation(channel, generation, None, &AdminSigner::Identity)
-        {
+    for member in members {
+        if let Err(error) = member.approve_generation(
+            channel,
+            generation,
+            get_abandoned_height(member),
+            &AdminSigner::Identity,
+        ) {
             log_failure(member, &error);
         }
-    });
+    }
     let is_installed = |member: &&RecoveringMember| {
-        let result = member.install_generation(channel, generation, None);
+        let result = member.install_generation(channel, generation, get_abandoned_height(member));
         result
             .inspect_err(|error| log_failure(member, error))
             .is_ok()

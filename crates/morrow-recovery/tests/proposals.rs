@@ -1,0 +1,163 @@
+//! What members do with the documents of a hostile proposer.
+
+use std::sync::Arc;
+
+use morrow_crypto::{Digest, Model};
+use morrow_recovery::*;
+use morrow_storage::{MemoryDisk, UnopenedDirectory, VoteLog};
+use morrow_types::*;
+
+const NOW_MS: u64 = 1_800_000_000_000;
+
+/// Four prepared members without blocks, and the honest proposal.
+struct Fixture {
+    genesis: Genesis,
+    keys: DevelopmentKeys,
+    disks: [MemoryDisk; 4],
+    generation: Generation,
+}
+
+fn create_verifier(genesis: &Genesis) -> LogVerifier {
+    LogVerifier::for_curve::<Model>(genesis.to_trust_table().unwrap()).unwrap()
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let (verifier, disks) = (
+            create_verifier(&genesis),
+            [(); 4].map(|()| MemoryDisk::new()),
+        );
+        let reports = Vec::from_iter((0..).zip(&disks).map(|(id, disk)| {
+            let validator = StoppedValidator::open(disk.clone(), &genesis, &verifier, MemberId(id));
+            validator
+                .unwrap()
+                .prepare(Digest([id as u8 + 1; 32]), NOW_MS, Height(0))
+                .unwrap()
+        }));
+        let options = ProposalOptions::default();
+        let generation =
+            propose_generation(&genesis, &verifier, &reports, &options, NOW_MS).unwrap();
+        Self {
+            genesis,
+            keys,
+            disks,
+            generation,
+        }
+    }
+
+    fn check_proposal(&self, generation: &Generation) -> Result<(), RecoveryError> {
+        let (disk, verifier) = (self.disks[0].clone(), create_verifier(&self.genesis));
+        StoppedValidator::open(disk, &self.genesis, &verifier, MemberId(0))?.check_proposal(
+            generation,
+            Consent::default(),
+            NOW_MS,
+        )
+    }
+
+    /// Each of `signers` is a claimed member and the index of the key that signs for it.
+    fn extend_genesis(&self, signers: &[(u16, usize)]) -> Result<Genesis, GenerationError> {
+        let message = self.generation.get_approval_message();
+        let approvals = signers.iter().map(|&(member, index)| AdminSignature {
+            member: MemberId(member),
+            signature: self.keys.identities[index].sign(&message),
+        });
+        let signed = SignedGeneration {
+            generation: self.generation.clone(),
+            approvals: approvals.collect(),
+        };
+        self.genesis
+            .with_generation(signed, &create_verifier(&self.genesis))
+    }
+}
+
+fn get_change(generation: &mut Generation) -> &mut Change {
+    &mut Arc::make_mut(&mut generation.configuration).change
+}
+
+#[test]
+fn member_refuses_each_altered_field() {
+    type Edit = fn(&mut Generation);
+    let fixture = Fixture::new();
+    let cases: [(Edit, &str); 11] = [
+        (|it| it.format_version += 1, "format_version"),
+        (|it| it.parent = Digest::ZERO, "follows generation"),
+        (|it| it.min_timestamp_ms -= 60_000, "check the clocks"),
+        (|it| it.min_timestamp_ms += 60_000, "check the clocks"),
+        (|it| it.reports[0].nonce = Digest::ZERO, "current report"),
+        (|it| _ = it.reports.remove(0), "current report"),
+        (|it| it.reports.truncate(2), "reports is invalid"),
+        (|it| it.reports[1] = it.reports[0], "reports is invalid"),
+        (
+            |it| get_change(it).epoch = MAX_EPOCH,
+            "configuration is neither",
+        ),
+        (
+            |it| get_change(it).members[1].admin_key.0[0] ^= 1,
+            "configuration is neither",
+        ),
+        (
+            |it| get_change(it).parameters.transfer_lifetime_ms += 1,
+            "configuration is neither",
+        ),
+    ];
+    for (edit, expected) in cases {
+        let mut generation = fixture.generation.clone();
+        edit(&mut generation);
+        let error = fixture.check_proposal(&generation).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    fixture.check_proposal(&fixture.generation).unwrap();
+}
+
+#[test]
+fn installation_needs_a_quorum_of_distinct_admins() {
+    let fixture = Fixture::new();
+    for signers in [
+        &[(0, 0), (1, 1)][..],
+        &[(0, 0), (1, 1), (1, 1)],
+        &[(0, 0), (1, 1), (2, 1)],
+    ] {
+        let expected = GenerationError::TooFewApprovals {
+            count: 2,
+            quorum: 3,
+        };
+        assert_eq!(fixture.extend_genesis(signers), Err(expected));
+    }
+    let network = fixture
+        .extend_genesis(&[(0, 0), (1, 1), (3, 3)])
+        .unwrap()
+        .to_network();
+    assert_eq!(network.id, fixture.genesis.to_network().id);
+    assert_eq!(network.generation, fixture.generation.compute_id());
+}
+
+#[test]
+fn only_the_original_vote_log_of_a_consenting_member_starts_intact() {
+    for (is_copy, has_consent) in [(false, true), (true, true), (false, false)] {
+        let fixture = Fixture::new();
+        let genesis = fixture.extend_genesis(&[(1, 1), (2, 2), (3, 3)]).unwrap();
+        let (disk, verifier, member) = (&fixture.disks[0], create_verifier(&genesis), MemberId(0));
+        if is_copy {
+            VoteLog::mark_lost(disk.clone()).unwrap();
+        }
+        if has_consent {
+            StoppedValidator::accept_generation(
+                disk.clone(),
+                &genesis,
+                &verifier,
+                member,
+                Consent::default(),
+            )
+            .unwrap();
+        }
+        enter_generation(disk.clone(), &genesis, &verifier, member.to_address()).unwrap();
+        let directory =
+            UnopenedDirectory::new(disk.clone(), &genesis.to_network(), member.to_address());
+        let is_intact = directory
+            .read_vote_log()
+            .unwrap()
+            .contains(&LogRecord::VoteFloor(Some(View(0))));
+        assert_eq!(is_intact, !is_copy && has_consent);
+    }
+}
