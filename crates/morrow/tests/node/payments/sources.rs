@@ -262,7 +262,7 @@ fn move_validators(network: &mut TestNetwork) {
     network.run_script(
         "for path in validator-*; do (cd $path; cp -r data copy; rm -r data; mv copy data); done",
     );
-    network.start_validators(0..VALIDATOR_COUNT);
+    network.start_new_generation();
     network.read_blocks(0, height + 4);
 }
 
@@ -391,15 +391,16 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
         idle.format_single("r1", 1),
         network.get_address(0, 1)
     ));
-    for (account, expected) in [
-        (&copied, "--skip-pruned"),
-        (&lost, "--skip-pruned"),
-        (&skipping, "--skip-pruned"),
-    ] {
-        assert_failure(
-            &network.run_client(&account.format_single("r1", 1)),
-            1,
-            expected,
+    assert_failure(
+        &network.run_client(&copied.format_single("r1", 1)),
+        1,
+        "--skip-pruned",
+    );
+    for account in [&lost, &skipping] {
+        let result = &network.run_json(&account.format_single("r1", 1))[0];
+        assert!(
+            result["is_recorded"] == false && result["height"].as_u64() > Some(height),
+            "{result}"
         );
     }
     for account in [&unused, &idle] {
@@ -422,6 +423,9 @@ fn converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
     let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
+    let flag = account.format_skip_flag(&network);
+    assert_failure(&network.run_client(&line), 1, &flag);
+    network.run_json(&account.format_command("reconcile", &flag));
     network.run_json(&line);
 }
 
