@@ -23,7 +23,7 @@ impl Observer {
 
     async fn queue_archived_blocks(&self, path: &Path) -> Result<u64> {
         let mut archive = ArchiveReader::new(BufReader::new(File::open(path)?), &self.network)?;
-        let handovers = archive.verify_handovers(&self.network, &self.verifier)?;
+        let mut handovers = archive.verify_handovers(&self.network, &self.verifier)?;
         if let Err(error) = self.check_retained(*archive.get_heights().start()) {
             tracing::warn!(?path, %error, "skipping the pruned blocks of the archive");
         }
@@ -36,6 +36,12 @@ impl Observer {
                 let chunk = archive.read_chunk()?.context("the last block is missing")?;
                 let epoch = get_next_epoch(&chunk.lane_indexes);
                 if let Some(block) = chain.handle_chunk(chunk)? {
+                    let header = block.get_header();
+                    // A handover is stored before its block, so no stored block can contradict it yet.
+                    handovers.retain(|it| {
+                        it.certified.header.height != header.height
+                            || it.certified.header == *header
+                    });
                     self.store_archived_handovers(&handovers, epoch).await;
                     self.store_block(block).await?;
                     block_count += 1;

@@ -68,6 +68,7 @@ pub async fn wait_until_ready(client: &Client, timeout: Duration) -> Result<()> 
     let (started_at, mut quorum_ready_at) = (Instant::now(), None);
     let mut report_at = started_at + READY_GRACE;
     loop {
+        client.get_stop_cause().map_or(Ok(()), Err)?;
         let snapshot = client.get_snapshot().await;
         let ready_count = snapshot.ready_count;
         if ready_count >= required_count {

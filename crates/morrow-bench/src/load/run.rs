@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use cpu_time::ProcessTime;
-use morrow_client::{Client, Outcome};
+use morrow_client::{Client, Outcome, StopCause};
 use tokio::sync::Notify;
 use tokio::time::{sleep, sleep_until};
 
@@ -67,7 +67,12 @@ pub async fn run_load(
     history: Option<BufWriter<File>>,
 ) -> Result<Measurement> {
     wait_for_network(config, clients).await?;
-    run_schedule(config, clients, schedule, history).await
+    let measurement = run_schedule(config, clients, schedule, history).await?;
+    find_stop_cause(clients).map_or(Ok(measurement), |cause| Err(cause.into()))
+}
+
+fn find_stop_cause(clients: &[Client]) -> Option<StopCause> {
+    clients.iter().find_map(Client::get_stop_cause)
 }
 
 /// Returns the time until `lead` before `start_at`. Without that time there is no limit.
@@ -207,7 +212,9 @@ async fn send_on_schedule(
 ) -> Histogram {
     let (mut send_lag, mut selector) = (Histogram::default(), ClientSelector::new(clients));
 
-    while let Some(slice) = slices.recv().await {
+    while let Some(slice) = slices.recv().await
+        && find_stop_cause(clients).is_none()
+    {
         for (mut send, transfer) in slice {
             if !config.allows_failover {
                 send.validator = send.payment.bank;

@@ -255,7 +255,8 @@ impl Chain {
         let finality = create_finality(self.proposal_version, height);
         let header = LogHeader {
             height: Height(height),
-            view: View(height),
+            view: View::from_epoch(morrow_types::get_index_epoch(self.lane_indexes[0]))
+                .plus(if proposal.is_some() { 0 } else { height }),
             timestamp_ms: self.now_ms,
             proposal: proposal.unwrap_or_else(|| finality.proposal.compute_digest()),
             previous: previous.map_or(self.network.id, |header| header.compute_digest()),

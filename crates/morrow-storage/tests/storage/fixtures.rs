@@ -155,11 +155,6 @@ fn the_current_version_is_written_byte_for_byte() {
         create_files(ProposalVersion::CURRENT).0,
         load_fixtures(STORAGE_FORMAT_VERSION),
     );
-    write_file(
-        &expected,
-        ARCHIVE_NAME,
-        include_bytes!("../fixtures/version-3.archive"),
-    );
     assert_eq!(actual.list_files().unwrap(), expected.list_files().unwrap());
     for name in expected.list_files().unwrap() {
         assert!(

@@ -2,12 +2,14 @@
 
 use rustix::process::Signal;
 
+use crate::gateway::GatewayProcess;
 use crate::observer::OBSERVER;
 use crate::payments::Account;
 use crate::payments::sources::{restore_backups, start_with_backups};
 use crate::support::*;
 
 const UPDATE: &str = "genesis update --directory . --genesis previous.json";
+const LOAD: &str = "bench load --rate 20";
 
 #[test]
 fn readers_stop_until_the_generation_is_accepted_and_then_list_the_loss() {
@@ -18,7 +20,14 @@ fn readers_stop_until_the_generation_is_accepted_and_then_list_the_loss() {
     let lost_height = network.run_json(&rows)[0]["height"].as_u64().unwrap();
     network.start_observer("--validator 0");
     network.wait_until_observer_is_whole(lost_height);
+    let mut load = network.create_client_command(&format!("{LOAD} --directory . --duration 600"));
+    let load = std::thread::spawn(move || load.output().unwrap());
+    wait_until("the load has started", || {
+        network.read_ordered_transfers().len() > 3
+    });
     restore_backups(&mut network);
+    wait_until("the load has ended", || load.is_finished());
+    assert_failure(&load.join().unwrap(), 1, "the generation ended");
 
     let id = network.get_network().generation.to_string();
     assert_eq!(network.wait_for_exit(OBSERVER).code(), Some(1));
@@ -94,5 +103,52 @@ fn reader_moves_to_the_later_of_two_restores_of_one_backup() {
     let id = network.get_network().generation.to_string();
     assert_failure(&network.run_client(UPDATE), 1, &id);
     network.run_json(&format!("{UPDATE} --accept-generation {id}"));
+    assert!(network.read_file("previous.json") == network.read_file("genesis.json"));
+}
+
+#[test]
+fn online_readers_learn_new_group_keys_and_an_offline_verifier_needs_an_update() {
+    const FLAG: &str = "--genesis previous.json";
+    let mut network = TestNetwork::start(&[]);
+    network.run_script("cp genesis.json previous.json");
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, FLAG);
+    network.start_observer(FLAG);
+    for amount in 1..=2 {
+        network.read_output("reconfigure rehearse --directory .");
+        gateway.client.pay_until_acknowledged(amount..=amount);
+    }
+    let command = format!(
+        "{} {FLAG} --receipt r3.json",
+        account.format_single("r3", 3)
+    );
+    let height = network.run_json(&command)[0]["height"].as_u64().unwrap();
+    network.wait_until_observer_is_whole(height);
+    network.stop_validator(OBSERVER, Signal::TERM);
+    for command in [
+        format!("follow --directory . --to-height {height}"),
+        format!(
+            "observe --directory . --data-directory observer --to-height {}",
+            height + 5
+        ),
+        format!("archive export --data-directory observer --output log --from-height {height}"),
+        "archive verify log".to_owned(),
+    ] {
+        network.read_output(&format!("{command} {FLAG}"));
+    }
+    network.run_script("mkdir old; cp nodes.json old; cp previous.json old/genesis.json");
+    network.run_json(&format!("{LOAD} --directory old --duration 1"));
+    let summary = &network.run_json(&account.format_command("reconcile", FLAG))[0];
+    assert!(
+        summary["paid_count"] == 3 && summary["lost_payments"][0].is_null(),
+        "{summary}"
+    );
+    account.assert_paid(&network, 1..=3);
+
+    let verify = format!("verify r3.json {FLAG}");
+    assert_failure(&network.run_client(&verify), 1, "morrow genesis update");
+    assert_eq!(network.run_json(UPDATE)[0]["key_epoch"], 2);
+    assert_eq!(network.run_json(UPDATE)[0]["has_changed"], false);
+    network.run_json(&verify);
     assert!(network.read_file("previous.json") == network.read_file("genesis.json"));
 }

@@ -32,9 +32,9 @@ const TOKEN: &str = "0123456789abcdef0123456789abcdef";
 const PAYMENT: &str = "POST /v1/payments";
 const LOOKUP: &str = "POST /v1/lookups";
 
-struct GatewayProcess {
+pub struct GatewayProcess {
     child: Child,
-    client: HttpClient,
+    pub client: HttpClient,
     log_path: PathBuf,
 }
 
@@ -80,7 +80,7 @@ impl GatewayProcess {
         }
     }
 
-    fn start(network: &TestNetwork, account: &Account, flags: &str) -> Self {
+    pub fn start(network: &TestNetwork, account: &Account, flags: &str) -> Self {
         let process = Self::spawn(network, account, 0, flags);
         process.client.wait_for_status("GET /readyz", 200);
         process
@@ -121,7 +121,7 @@ impl Drop for GatewayProcess {
 }
 
 #[derive(Clone)]
-struct HttpClient {
+pub struct HttpClient {
     address: String,
     token: &'static str,
 }
@@ -175,7 +175,7 @@ impl HttpClient {
     }
 
     /// Repeats the request as a hub would, until it has a receipt for every payment.
-    fn pay_until_acknowledged(&self, amounts: RangeInclusive<u64>) -> Vec<Value> {
+    pub fn pay_until_acknowledged(&self, amounts: RangeInclusive<u64>) -> Vec<Value> {
         let is_single = amounts.start() == amounts.end();
         let (line, body) = if is_single {
             (PAYMENT, format_payment(*amounts.end()))
