@@ -29,6 +29,7 @@ restart of more than f, would halt the network. No protocol has both unaided res
 ## Containers
 
 The validator reads no boot id and no process id. `available_parallelism` applies the control group's CPU limit, and signal handlers are installed before any slow step, which process 1 needs.
+As process 1 of a namespace, with a read-only key mount and a data directory on tmpfs, it voted, stopped with code 0 and restarted with its votes intact. No container runtime or overlay file system was tried.
 
 ## Tests
 

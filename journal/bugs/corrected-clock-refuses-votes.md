@@ -25,3 +25,4 @@ The upper bound alone, which an earlier version of this entry proposed, leaves t
 ## Tests
 
 `corrected_clock_votes_and_leads_while_block_time_is_ahead`, and the scenario `corrected-clock.toml`. All nine seeds passed with this change on the simulator of 0.4.0.
+With this fix and the two others from those seeds, 7,000 runs of `chaos` and 500 of `clock-step` had no failure.

@@ -9,11 +9,12 @@ use crate::manifest::parse_segment_name;
 use crate::store::Store;
 use crate::{BlockReader, DiskSpace, SpaceLevel};
 
-/// Covers the index files of one segment, a manifest, and the other files that a start replaces.
-pub(crate) const RESERVED_INODE_COUNT: u64 = 16;
+/// Covers the index files of two segments, a manifest, and the other files that a start replaces.
+pub(crate) const RESERVED_INODE_COUNT: u64 = 24;
 const LOW_INODE_COUNT: u64 = 1024;
-/// An index entry has 14 bytes, and a stored transfer over 150.
-const SEGMENT_BYTES_PER_INDEX_BYTE: u32 = 8;
+/// An index entry has 14 bytes, and a stored transfer over 150. The reserve holds the index of two
+/// segments, because the first can have batches that blocks of the second order.
+const SEGMENT_BYTES_PER_RESERVED_BYTE: u32 = 4;
 
 fn get_name(number: u64) -> String {
     format!("reserve-{number:02}")
@@ -41,7 +42,7 @@ impl BlockReader {
         let names = directory.list_files()?;
         let segment_count = names.iter().filter_map(|it| parse_segment_name(it)).count();
         let byte_count = u64::from(
-            options.segment_bytes / SEGMENT_BYTES_PER_INDEX_BYTE + options.vote_log_bytes,
+            options.segment_bytes / SEGMENT_BYTES_PER_RESERVED_BYTE + options.vote_log_bytes,
         );
         let mut space = directory.get_space()?;
         space.free_bytes = space.free_bytes.saturating_sub(2 * byte_count);

@@ -11,6 +11,8 @@ use crate::store::Store;
 
 /// With the default options, these runs take up to 120 MB and cover over 1 GB of blocks.
 const MAX_START_RUNS: usize = 32;
+/// Left for the files that the rest of the start creates.
+const SPARE_INODE_COUNT: u64 = 6;
 
 /// Replaces each run that reaches above the stored blocks with its part below. If the whole network
 /// has lost the higher blocks, others will take their heights, and the run would hide their transfers.
@@ -57,6 +59,9 @@ pub(crate) fn index_lowest_blocks(
         Ok(unindexed.first().cloned())
     };
     for _ in 0..MAX_START_RUNS {
+        if directory.count_free_inodes()? <= SPARE_INODE_COUNT {
+            break;
+        }
         let Some(heights) = find_unindexed()? else {
             break;
         };
