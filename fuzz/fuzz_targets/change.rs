@@ -5,14 +5,14 @@
 
 use std::sync::LazyLock;
 
-use morrow_crypto::{Digest};
+use morrow_crypto::Digest;
 use morrow_dkg::{ChangeFile, FORMAT_VERSION, Roster, RosterFile};
 use morrow_fuzz::refresh::REFRESH;
 use morrow_fuzz::{FIXTURE, apply_edits, sign_certificate};
 use morrow_storage::ArchiveReader;
-use morrow_types::{LogVerifier, 
-    CertifiedHeader, Configuration, Handover, Height, LogHeader, Package, View, encode,
-    get_base_index, hash_lane_indexes,
+use morrow_types::{
+    CertifiedHeader, Configuration, Handover, Height, LogHeader, LogVerifier, Package, View,
+    encode, get_base_index, hash_lane_indexes,
 };
 
 static VERIFIER: LazyLock<LogVerifier> =
@@ -70,7 +70,7 @@ fn check_roster(edits: &[u8]) -> Option<()> {
 fn check_change(edits: &[u8]) -> Option<()> {
     let bytes = apply_edits(&serde_json::to_vec(&REFRESH.file).unwrap(), edits);
     let file: ChangeFile = serde_json::from_slice(&bytes).ok()?;
-    let proposed = file.clone().verify(&REFRESH.genesis, &*VERIFIER).ok()?;
+    let proposed = file.clone().verify(&REFRESH.genesis, &VERIFIER).ok()?;
     proposed.create_roster(&REFRESH.package.approvals).ok()?;
     assert_eq!(file.change, REFRESH.file.change);
     assert!(
@@ -96,9 +96,7 @@ fn check_handover(edits: &[u8]) -> Option<()> {
     let header = (*b"MORROWAR", 3u32, FIXTURE.network.id, Height(1), Height(1));
     let bytes = apply_edits(&encode(&(header, vec![encode(&*HANDOVER)])), edits);
     let archive = ArchiveReader::new(bytes.as_slice(), &FIXTURE.network).ok()?;
-    let handovers = archive
-        .verify_handovers(&FIXTURE.network, &*VERIFIER)
-        .ok()?;
+    let handovers = archive.verify_handovers(&FIXTURE.network, &VERIFIER).ok()?;
     assert!(handovers.iter().all(|handover| **handover == *HANDOVER));
     handovers.first().map(drop)
 }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use morrow_client::ReceiptFile;
 use morrow_fuzz::{FIXTURE, apply_edits, create_chain};
-use morrow_types::{Genesis, Receipt};
+use morrow_types::{Genesis, LogVerifier, Receipt};
 
 static RECEIPT: LazyLock<(Receipt, Vec<u8>)> = LazyLock::new(|| {
     let receipt = create_chain().0.get_block(3).get_receipt(9).unwrap();
@@ -16,9 +16,12 @@ static RECEIPT: LazyLock<(Receipt, Vec<u8>)> = LazyLock::new(|| {
 
 static GENESIS: LazyLock<Vec<u8>> = LazyLock::new(|| serde_json::to_vec(&FIXTURE.genesis).unwrap());
 
+static VERIFIER: LazyLock<LogVerifier> =
+    LazyLock::new(|| LogVerifier::new(FIXTURE.genesis.to_trust_table().unwrap()).unwrap());
+
 fn check_receipt(bytes: &[u8]) {
     let file = serde_json::from_slice::<ReceiptFile>(bytes).ok();
-    match file.and_then(|file| file.verify(&FIXTURE.network, &FIXTURE.keys).ok()) {
+    match file.and_then(|file| file.verify(&FIXTURE.network, &VERIFIER).ok()) {
         Some(receipt) => assert_eq!(receipt, RECEIPT.0),
         None => assert_ne!(bytes, RECEIPT.1),
     }
