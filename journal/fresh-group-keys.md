@@ -35,6 +35,7 @@ Only the chosen options were built. The others were rejected by argument.
 - **A handover's header did not have to name its epoch.** A table bounds the view that a retired key may sign, but the epoch came from the configuration. Both must now agree.
 - **The refusal to deal was also a defense against forged cards.** A member did not deal for a card in its name that it had not written, which left forgers without a quorum of dealers.
   Old members no longer deal, so `approve --config` now refuses such a card, where it only warned.
+- **Operators destroy the wrapping keys `card-*` after `finish`,** as the guide of 0.4.0 told them to. My first next card had such a label, so that habit would have left an absent member without a share. It now has its own prefix.
 - **One check of downloaded headers still used the epoch's key.** The simulator reported honest peers as blamed in its first run with fresh keys.
 
 ## Cost

@@ -4,12 +4,14 @@ use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_dkg::{Card, ChangeCard, MemberSecret};
-use morrow_node::{CardSecret, MemberKeys, list_card_files};
+use morrow_node::{CardRole, CardSecret, MemberKeys, list_card_files};
 use morrow_types::{Change, EpochMember, MemberId};
 
 use super::joiner::save_node_list;
 use super::{AdminSigner, EpochSource, KeyStore};
 use crate::InvalidArgument;
+
+const CARD_ROLES: [CardRole; 2] = [CardRole::Current, CardRole::Next];
 
 /// What a card changes. Each `None` keeps the member's current value.
 pub struct CardRequest {
@@ -31,7 +33,7 @@ pub struct CardRequest {
 pub struct CardDraft<'a> {
     store: &'a KeyStore,
     card: ChangeCard,
-    /// For this change, and for the next one if the member is absent from it.
+    /// In the order of [`CARD_ROLES`].
     secrets: [CardSecret; 2],
     epoch: u64,
     nodes: Option<NodeList>,
@@ -93,10 +95,12 @@ impl<'a> CardDraft<'a> {
         };
         let (card, secrets) = if let AdminSigner::Detached(_) = signer {
             let files = list_card_files(&store.config)?;
-            let stored =
-                Vec::from_iter(files.iter().filter_map(|file| store.load_card_secret(file)));
-            (stored.iter())
-                .find_map(|secret| stored.iter().find_map(|next| sign_card(secret, next).ok()))
+            let [current_secrets, next_secrets] = CARD_ROLES.map(|role| {
+                let files = files.iter().filter(|file| file.get_role() == role);
+                Vec::from_iter(files.filter_map(|file| store.load_card_secret(file)))
+            });
+            (current_secrets.iter())
+                .find_map(|secret| next_secrets.iter().find_map(|next| sign_card(secret, next).ok()))
                 .with_context(|| store.describe_missing_card("the signature is not that of the admin key over a stored card; pass the same flags as with --write-message"))?
         } else {
             let identity = identity.unwrap_or_else(|| MemberSecret::generate().derive_identity());
@@ -119,8 +123,8 @@ impl<'a> CardDraft<'a> {
         if let (None, Some(nodes)) = (self.card.member, self.nodes) {
             save_node_list(self.store, nodes)?;
         }
-        for secret in &self.secrets {
-            secret.save(&self.store.config, self.epoch)?;
+        for (secret, role) in self.secrets.iter().zip(CARD_ROLES) {
+            secret.save(&self.store.config, role, self.epoch)?;
         }
         Ok(self.card)
     }

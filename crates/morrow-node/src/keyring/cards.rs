@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! cards/card-EPOCH-KEY.key
+//! cards/next-card-EPOCH-KEY.key
 //! ```
 //!
 //! Any other `card-*.key` or `used-*.key` in that directory was written for a resharing, by a release
@@ -23,6 +24,26 @@ use crate::Config;
 const CARD_DIRECTORY_NAME: &str = "cards";
 const LABEL_KEY_BYTES: usize = 8;
 
+/// Which of a card's two secrets a file holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CardRole {
+    /// For the change that the card is written for.
+    Current,
+    /// For a later change from which the member is absent.
+    Next,
+}
+
+impl CardRole {
+    /// Starts file names and sealing labels. The prefixes differ, because operators destroy the
+    /// wrapping keys `card-*` after `finish`, and the next card must survive that.
+    fn get_prefix(self) -> &'static str {
+        match self {
+            Self::Current => "card",
+            Self::Next => "next-card",
+        }
+    }
+}
+
 /// The private keys of a card, one per line of its file.
 #[derive(Clone)]
 pub struct CardSecret {
@@ -35,6 +56,7 @@ pub struct CardSecret {
 /// The file of a card's secret.
 pub struct CardFile {
     path: PathBuf,
+    role: CardRole,
     epoch: u64,
     /// `None` for the card of a resharing.
     encryption_key: Option<PublicShare>,
@@ -50,10 +72,12 @@ impl CardSecret {
     }
 
     /// Durably stores the secret as one of `epoch`, unless that file exists.
-    pub fn save(&self, config: &Config, epoch: u64) -> Result<CardFile> {
+    pub fn save(&self, config: &Config, role: CardRole, epoch: u64) -> Result<CardFile> {
         let key = self.decryption.derive_encryption_key();
         let file = CardFile {
-            path: get_card_directory(config).join(format!("card-{epoch}-{key}.key")),
+            path: get_card_directory(config)
+                .join(format!("{}-{epoch}-{key}.key", role.get_prefix())),
+            role,
             epoch,
             encryption_key: Some(key),
         };
@@ -71,17 +95,25 @@ impl CardSecret {
 impl CardFile {
     fn from_path(path: PathBuf) -> Option<Self> {
         let stem = path.file_name()?.to_str()?.strip_suffix(".key")?;
+        let (role, stem) = (stem.strip_prefix("next-"))
+            .map_or((CardRole::Current, stem), |rest| (CardRole::Next, rest));
         let mut fields = (stem.strip_prefix("card-").or(stem.strip_prefix("used-")))?.split('-');
         Some(Self {
             epoch: fields.next()?.parse().ok()?,
             encryption_key: fields.next().and_then(|field| field.parse().ok()),
             path,
+            role,
         })
     }
 
     /// Returns the file's path.
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    /// Returns which secret the file holds.
+    pub fn get_role(&self) -> CardRole {
+        self.role
     }
 
     /// Returns the card's public key, or `None` for the card of a resharing.
@@ -93,7 +125,8 @@ impl CardFile {
     pub fn get_sealing_label(&self) -> String {
         match self.encryption_key {
             Some(key) => format!(
-                "card-{}-{}",
+                "{}-{}-{}",
+                self.role.get_prefix(),
                 self.epoch,
                 hex::encode(&key.0[..LABEL_KEY_BYTES])
             ),

@@ -75,7 +75,7 @@ impl KeyDirectory {
 
     fn save_card(&self, epoch: u64, identity: &SigningKey) -> CardFile {
         CardSecret::generate(identity.clone())
-            .save(&self.config, epoch)
+            .save(&self.config, CardRole::Current, epoch)
             .unwrap()
     }
 
@@ -300,7 +300,9 @@ fn only_recorded_cards_and_those_of_the_current_key_stay_also_after_a_restore() 
     let backup = files[2].read_secret(&directory.config).unwrap();
     // The second pass follows a change that keeps the key, as a cancellation does.
     for _ in 0..2 {
-        backup.save(&directory.config, 1).unwrap();
+        backup
+            .save(&directory.config, CardRole::Current, 1)
+            .unwrap();
         directory.load_keyring().erase_retired_keys(&current);
         assert_eq!(
             files.each_ref().map(|file| file.get_path().exists()),

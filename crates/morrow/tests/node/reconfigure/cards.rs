@@ -65,7 +65,7 @@ fn member_without_its_share_keeps_only_the_card_that_yields_it() {
             "reconfigure submit --directory . --channel {channel} --skip 3 --wait 90"
         ));
         wait_until("only the latest cards and the identity key remain", || {
-            network.list_secret_files(3) == "card.key\ncard.key\nretained-identity.key\n"
+            network.list_secret_files(3) == "card.key\nnext-card.key\nretained-identity.key\n"
         });
         network.wait_for_metric(3, "morrow_missing_share", 1.0);
     }
@@ -195,7 +195,7 @@ async fn absent_member_gets_its_share_after_a_cancellation() {
     network.run_members(3..4, "finish --channel second");
     network.start_validators(3..4);
     wait_until("one share and the recorded card remain", || {
-        network.list_secret_files(3) == "card.key\nvalidator.key\n"
+        network.list_secret_files(3) == "next-card.key\nvalidator.key\n"
     });
     network.terminate_validators(1..2);
     let receipt = network.submit_with_generated_id().await;

@@ -273,3 +273,22 @@ fn error_of_a_sealing_command_has_its_last_line_without_keys() {
     let output = command.args(["--check", "--log-level", "error"]).output();
     assert_failure(&output.unwrap(), 1, "key [redacted] is locked");
 }
+
+#[test]
+fn next_card_survives_the_destruction_of_the_other_wrapping_keys() {
+    let network = start_sealed_network("test ! -e destroyed-${MORROW_KEY_LABEL%%-*}");
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    network.write_file("destroyed-card", "");
+    network.run_members(1..4, "card --directory . --output {id}.json");
+    network.run_script("morrow reconfigure propose --directory . --channel c ?.json");
+    network.approve_change(1..4, "c");
+    network.complete_ceremony(1..4, "c");
+    for command in ["step", "finish"] {
+        network.run_members(0..1, &format!("{command} --channel c"));
+    }
+    network.submit_change(4, "c");
+    network.wait_for_metric(0, "morrow_epoch", 2.0);
+    wait_until("the unreadable card is erased", || {
+        network.count_card_secrets(0) == 1
+    });
+}

@@ -125,7 +125,7 @@ impl TestNetwork {
     #[track_caller]
     pub fn wait_until_only_current_secrets_remain(&self, id: usize) {
         wait_until("one share and the two recorded cards remain", || {
-            self.list_secret_files(id) == "card.key\ncard.key\nvalidator.key\n"
+            self.list_secret_files(id) == "card.key\nnext-card.key\nvalidator.key\n"
         });
     }
 
