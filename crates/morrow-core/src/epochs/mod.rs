@@ -18,6 +18,7 @@ mod keys;
 mod manager;
 mod packages;
 mod preparation;
+mod protocol_support;
 mod records;
 mod role;
 mod routing;
@@ -25,4 +26,4 @@ mod transition;
 mod upgrade;
 
 pub use self::manager::{EpochManager, MachineFactory, ManagerSetup};
-pub use self::upgrade::ProtocolSupport;
+pub use self::protocol_support::ProtocolSupport;
