@@ -21,6 +21,7 @@ mod keys;
 mod manager;
 mod packages;
 mod preparation;
+mod protocol_support;
 mod records;
 mod role;
 mod routing;
@@ -28,4 +29,4 @@ mod transition;
 mod upgrade;
 
 pub use self::manager::{EpochManager, MachineFactory, ManagerSetup};
-pub use self::upgrade::ProtocolSupport;
+pub use self::protocol_support::ProtocolSupport;
