@@ -57,8 +57,12 @@ the environment instead. That exercises everything but conversions, which `scrip
 | `upgrade`, 600 seeds each with 4 and 7 validators, and `withhold-upgrade`, 600 seeds with 7 | No violation |
 | `withhold-upgrade` without notices, six seeds with 4 to 16 validators | Every run halts |
 | 0.4.0, 0.4.1 and then a build of protocol 6, with one of four validators killed for the change, at 20,000 transfers/s with a full window | 8.2 million receipts, the slowest after 3.2 s |
+| The same with every validator up | 7.2 million, the slowest after 3.5 s |
+| Seven validators with two killed, after 5 s of load | 1.3 million, the slowest after 3.4 s |
+| Four validators, with the load generator, gateway and observer of 0.4.1, after 5 s of load | 900,000, the slowest after 1.7 s |
+| A validator of 0.4.1 with sealed keys returns after its peers have a fresh key, or a new generation | It switches within 0.1 s |
 
-The last row is one run, with all processes on four cores of a busy machine and the data in memory.
+Each row on real processes is one run, on four cores of a busy machine. The two with a full window kept their data in memory.
 
 ## What failed
 
