@@ -111,15 +111,20 @@ fn handover_without_the_link_of_a_known_key_is_not_stored() {
 #[test]
 fn retired_key_certifies_no_later_epoch_at_any_height() {
     let mut cluster = start_isolated_member();
-    let first = create_handover(&cluster, 1);
-    assert_eq!(offer_handover(&mut cluster, first.clone()), 1);
+    // Epoch 1 has kept the key of genesis.
+    let mut first = create_handover(&cluster, 2);
+    first.certified = certify_header(&cluster, first.certified.header, 0);
+    first.earlier_links.clear();
+    assert_eq!(offer_handover(&mut cluster, first.clone()), 2);
     let mut retired = (*cluster.genesis).clone();
-    retired.change.epoch = 2;
+    retired.change.epoch = 3;
     for configuration in [
         Arc::new(retired),
-        create_handover(&cluster, 2).configuration,
+        create_handover(&cluster, 3).configuration,
     ] {
-        for (height, view_epoch) in [(999, 0), (999, 2), (1000, 1), (1000, 2), (1001, 2)] {
+        for (height, view_epoch) in
+            (1999..=2001).flat_map(|height| (0..=3).map(move |epoch| (height, epoch)))
+        {
             let header = LogHeader {
                 height: Height(height),
                 view: View::from_epoch(view_epoch),
@@ -131,7 +136,7 @@ fn retired_key_certifies_no_later_epoch_at_any_height() {
                 configuration: configuration.clone(),
                 ..first.clone()
             };
-            assert_eq!(offer_handover(&mut cluster, forged), 1, "{header:?}");
+            assert_eq!(offer_handover(&mut cluster, forged), 2, "{header:?}");
         }
     }
 }
