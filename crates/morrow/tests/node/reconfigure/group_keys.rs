@@ -152,3 +152,39 @@ async fn generation_with_a_fresh_key_follows_the_loss_of_the_group_key() {
         verifier.verify_certified(&receipt.certified).unwrap();
     }
 }
+
+/// The data is from between two refreshes. The key directories are from that time too, or current.
+#[tokio::test(flavor = "multi_thread")]
+async fn network_changes_its_key_again_after_a_generation_that_abandons_a_refresh() {
+    for restored_paths in ["validator-?", "validator-?/data"] {
+        let mut network = TestNetwork::start(&[]);
+        let refresh_key = |network: &TestNetwork| {
+            network.read_output("reconfigure rehearse --directory . --timeout 90");
+            (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+        };
+        refresh_key(&network);
+        let kept = network.submit_with_generated_id().await;
+        network.terminate_validators(0..4);
+        network.run_script(&format!("tar -cf backup.tar {restored_paths}"));
+        network.start_validators(0..4);
+        refresh_key(&network);
+        let lost = network.submit_with_generated_id().await;
+        network.terminate_validators(0..4);
+        network.run_script(&format!("rm -r {restored_paths}; tar -xf backup.tar"));
+        network.start_new_generation();
+        refresh_key(&network);
+
+        network.terminate_validators(3..4);
+        network.run_script("rm -r validator-3/data");
+        network.start_validators(3..4);
+        network.terminate_validators(2..3);
+        let latest = network.submit_with_generated_id().await;
+        let height = latest.certified.header.height.0;
+        network.wait_for_metric(3, "morrow_missing_blocks", 0.0);
+        assert!(network.read_blocks(3, height) == network.read_blocks(0, height));
+        let (_, verifier) = Genesis::load(&network.get_genesis_path()).unwrap();
+        let verdicts =
+            [kept, lost, latest].map(|it| verifier.verify_certified(&it.certified).is_ok());
+        assert_eq!(verdicts, [true, false, true]);
+    }
+}
