@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use morrow_core::Ticket;
-use morrow_keys::SealingConfig;
+use morrow_keys::{KeyDirectory, SealingConfig};
 use morrow_types::{Change, MemberId, read_text_file};
 use serde::{Deserialize, Serialize};
 
@@ -187,6 +187,15 @@ impl Limits {
 }
 
 impl Config {
+    /// Returns the settings of the directory of `key_file`.
+    pub fn to_key_directory(&self) -> KeyDirectory {
+        KeyDirectory::new(
+            self.key_file.clone(),
+            self.sealing.clone(),
+            self.genesis.clone(),
+        )
+    }
+
     /// Reads and validates the file at `path`. Relative paths in it start at its directory.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config = Self::parse(&read_text_file(path)?)

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use morrow_core::{BoundaryRules, MachineFactory, ManagerSetup, ProtocolSupport};
 use morrow_crypto::{Bls, KeySet};
+use morrow_keys::load_group_keys;
 use morrow_types::{Genesis, LogVerifier, MemberId, Network};
 
 use crate::upgrade::{ReleaseReports, get_protocol_version};
-use crate::{Config, FileKeyring, load_group_keys};
+use crate::{Config, FileKeyring};
 
 /// A validator's configuration, genesis and keys.
 pub struct Setup {
@@ -39,7 +40,7 @@ impl Setup {
         let (genesis, log_verifier) = Genesis::load(&config.genesis)?;
         config.check_address_count(genesis.validators.len())?;
         let keyring = Arc::new(FileKeyring::load(&config, &genesis)?);
-        load_group_keys(&config, &log_verifier)?;
+        load_group_keys(&config.to_key_directory(), &log_verifier)?;
         let verifier = keyring
             .get_verifier(keyring.get_genesis())
             .with_context(|| format!("invalid keys in {}", config.genesis.display()))?;

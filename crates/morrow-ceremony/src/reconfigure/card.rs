@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_dkg::{Card, ChangeCard, MemberSecret};
-use morrow_node::{CardRole, CardSecret, MemberKeys, list_card_files};
+use morrow_keys::{CardRole, CardSecret, MemberKeys, list_card_files};
 use morrow_types::{Change, EpochMember, MemberId};
 
 use super::joiner::save_node_list;
@@ -94,7 +94,7 @@ impl<'a> CardDraft<'a> {
             anyhow::Ok((card, [secret.clone(), next_secret.clone()]))
         };
         let (card, secrets) = if let AdminSigner::Detached(_) = signer {
-            let files = list_card_files(&store.config)?;
+            let files = list_card_files(&store.key_directory)?;
             let [current_secrets, next_secrets] = CARD_ROLES.map(|role| {
                 let files = files.iter().filter(|file| file.get_role() == role);
                 Vec::from_iter(files.filter_map(|file| store.load_card_secret(file)))
@@ -118,13 +118,15 @@ impl<'a> CardDraft<'a> {
 
     /// Stores the secrets and returns the card, which lacks its signature for [`AdminSigner::External`].
     pub fn store_secrets(self) -> Result<ChangeCard> {
-        MemberKeys::reserve_directory(&self.store.config, self.card.network)?;
-        self.store.keys.mark_genesis_share(&self.store.config)?;
+        MemberKeys::reserve_directory(&self.store.key_directory, self.card.network)?;
+        self.store
+            .keys
+            .mark_genesis_share(&self.store.key_directory)?;
         if let (None, Some(nodes)) = (self.card.member, self.nodes) {
             save_node_list(self.store, nodes)?;
         }
         for (secret, role) in self.secrets.iter().zip(CARD_ROLES) {
-            secret.save(&self.store.config, role, self.epoch)?;
+            secret.save(&self.store.key_directory, role, self.epoch)?;
         }
         Ok(self.card)
     }

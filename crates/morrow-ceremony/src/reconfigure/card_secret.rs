@@ -1,7 +1,7 @@
 //! Finds the secret of the card with which a member takes part in a change.
 
 use anyhow::Result;
-use morrow_node::{CardFile, CardSecret, list_card_files};
+use morrow_keys::{CardFile, CardSecret, list_card_files};
 use morrow_types::{Change, MemberId};
 
 use super::KeyStore;
@@ -19,7 +19,9 @@ impl KeyStore {
             tracing::warn!("{error:#}");
             self.card_error.get_or_init(|| error);
         };
-        file.read_secret(&self.config).map_err(record_error).ok()
+        file.read_secret(&self.key_directory)
+            .map_err(record_error)
+            .ok()
     }
 
     /// Explains why no card was found. `message` applies only if every card secret has loaded.
@@ -51,7 +53,7 @@ impl KeyStore {
                 .id;
             Some(OwnCard { member, secret })
         };
-        Ok(list_card_files(&self.config)?
+        Ok(list_card_files(&self.key_directory)?
             .iter()
             .find_map(load_if_named))
     }

@@ -3,8 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use morrow_keys::ValidatorKeys;
-use morrow_node::{StoredShare, get_share_label, save_epoch_keys, save_group_keys};
+use morrow_keys::{StoredShare, ValidatorKeys, get_share_label, save_epoch_keys, save_group_keys};
 use morrow_types::Configuration;
 
 use super::KeyStore;
@@ -56,11 +55,11 @@ pub fn finish_ceremony(
         check_single_identity(store, &next, &keys)?;
         lines.extend(create_vote_log(store, &change, member, nodes_path)?);
     }
-    store.keys.mark_genesis_share(&store.config)?;
-    save_group_keys(&store.config, &store.verifier.get_table())?;
+    store.keys.mark_genesis_share(&store.key_directory)?;
+    save_group_keys(&store.key_directory, &store.verifier.get_table())?;
     // A member that has missed an upgrade still starts the earlier binary, which cannot read this share.
     morrow_node::record_protocol_version(&store.config, current.change.protocol_version);
-    let directory = save_epoch_keys(&store.config, &next, &keys)?;
+    let directory = save_epoch_keys(&store.key_directory, &next, &keys)?;
     if is_joiner {
         replace_file(
             &directory,

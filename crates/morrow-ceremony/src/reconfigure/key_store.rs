@@ -1,4 +1,4 @@
-//! A member's private state. `morrow_node` defines its key files, and these files are beside them:
+//! A member's private state. `morrow_keys` defines its key files, and these files are beside them:
 //!
 //! ```text
 //! approved-change.json   the change that the operator approved most recently
@@ -12,10 +12,10 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::Digest;
 use morrow_dkg::ProposedChange;
-use morrow_node::{
-    Config, MemberKeys, StoredIdentity, get_key_directory, get_share_label, list_card_files,
-    load_group_keys,
+use morrow_keys::{
+    KeyDirectory, MemberKeys, StoredIdentity, get_share_label, list_card_files, load_group_keys,
 };
+use morrow_node::Config;
 use morrow_storage::{FileDisk, read_epochs};
 use morrow_types::{Configuration, EpochRecord, Genesis, Handover, LogVerifier};
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,8 @@ const APPROVAL_FORMAT_VERSION: u32 = 1;
 pub struct KeyStore {
     pub(super) config_path: PathBuf,
     pub(crate) config: Config,
-    /// The directory of `key_file`.
+    pub(super) key_directory: KeyDirectory,
+    /// The path of `key_directory`.
     pub(super) directory: PathBuf,
     pub(crate) genesis: Genesis,
     pub(crate) keys: MemberKeys,
@@ -72,14 +73,16 @@ impl KeyStore {
     /// Loads the files that the validator's configuration at `config_path` names.
     pub fn open(config_path: &Path) -> Result<Self> {
         let config = Config::load(config_path)?;
-        let directory = get_key_directory(&config)?;
+        let key_directory = config.to_key_directory();
+        let directory = key_directory.get_path()?;
         check_owner(&directory)?;
         check_owner(&config.data_directory)?;
         let (genesis, verifier) = Genesis::load(&config.genesis)?;
-        MemberKeys::check_network(&config, genesis.to_network().id)?;
-        load_group_keys(&config, &verifier)?;
+        MemberKeys::check_network(&key_directory, genesis.to_network().id)?;
+        load_group_keys(&key_directory, &verifier)?;
         let (mut keys, mut key_error) = (MemberKeys::default(), None);
-        if let Err(error) = keys.load_new_files(&config, &get_configuration(&genesis, None)) {
+        if let Err(error) = keys.load_new_files(&key_directory, &get_configuration(&genesis, None))
+        {
             // The wrapping key of a retired or abandoned share may have been destroyed.
             ensure!(keys.get_member().is_some(), error);
             tracing::warn!("{error:#}");
@@ -88,6 +91,7 @@ impl KeyStore {
         Ok(Self {
             config_path: config_path.to_owned(),
             config,
+            key_directory,
             directory,
             genesis,
             keys,
@@ -109,7 +113,7 @@ impl KeyStore {
                 .map(|share| (get_share_label(&share.configuration), share.path.clone())),
         );
         files.extend(
-            list_card_files(&self.config)?
+            list_card_files(&self.key_directory)?
                 .into_iter()
                 .map(|card| (card.get_sealing_label(), card.get_path().to_owned())),
         );
@@ -120,7 +124,7 @@ impl KeyStore {
             }
         }
         if self.keys.identity.is_some() {
-            let (path, label) = StoredIdentity::describe_file(&self.config);
+            let (path, label) = StoredIdentity::describe_file(&self.key_directory);
             files.push((label.to_owned(), path));
         }
         let seal_file = |(label, path): (String, PathBuf)| {

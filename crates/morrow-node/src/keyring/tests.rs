@@ -1,9 +1,13 @@
 //! What a validator's keyring erases, keeps and reports when its files are lost or restored.
 
+use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use morrow_crypto::SigningKey;
-use morrow_keys::{SealingConfig, ValidatorKeys};
+use morrow_keys::{
+    CardFile, CardRole, CardSecret, SealingConfig, StoredIdentity, ValidatorKeys, get_share_label,
+    save_epoch_keys,
+};
 use morrow_types::{MemberCards, Parameters};
 use tempfile::TempDir;
 
@@ -11,7 +15,7 @@ use super::*;
 use crate::NetworkLayout;
 
 /// The key directory of member 0. Each seed selects one sharing and one set of identity keys.
-struct KeyDirectory {
+struct TestDirectory {
     directory: TempDir,
     config: Config,
     genesis: Genesis,
@@ -25,7 +29,7 @@ fn deal_keys(seed: u8) -> (Genesis, ValidatorKeys) {
     )
 }
 
-impl KeyDirectory {
+impl TestDirectory {
     fn create() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut config = NetworkLayout::new(4, 7000, None).unwrap().create_config(0);
@@ -69,13 +73,18 @@ impl KeyDirectory {
 
     fn save_share(&self, epoch: u8) -> (Configuration, PathBuf) {
         let configuration = self.create_configuration(epoch);
-        let path = save_epoch_keys(&self.config, &configuration, &deal_keys(epoch).1).unwrap();
+        let path = save_epoch_keys(
+            &self.config.to_key_directory(),
+            &configuration,
+            &deal_keys(epoch).1,
+        )
+        .unwrap();
         (configuration, path)
     }
 
     fn save_card(&self, epoch: u64, identity: &SigningKey) -> CardFile {
         CardSecret::generate(identity.clone())
-            .save(&self.config, CardRole::Current, epoch)
+            .save(&self.config.to_key_directory(), CardRole::Current, epoch)
             .unwrap()
     }
 
@@ -91,14 +100,16 @@ impl KeyDirectory {
 
     #[track_caller]
     fn assert_retained_identity(&self, current: &Configuration) {
-        let stored = StoredIdentity::load(&self.config).unwrap().unwrap();
-        assert_eq!(stored.key.public_key(), current.change.members[0].identity);
+        let stored = StoredIdentity::load(&self.config.to_key_directory())
+            .unwrap()
+            .unwrap();
+        assert_eq!(stored.get_public_key(), current.change.members[0].identity);
     }
 }
 
 #[test]
 fn lost_wrapping_key_or_configuration_ends_the_preparation() {
-    let directory = KeyDirectory::create();
+    let directory = TestDirectory::create();
     let (next, path) = directory.save_share(1);
     let keyring = directory.load_keyring();
     let marker = directory.lose_wrapping_key(&next);
@@ -114,7 +125,7 @@ fn lost_wrapping_key_or_configuration_ends_the_preparation() {
 
 #[test]
 fn retired_share_stays_and_is_reported_until_its_replacement_loads() {
-    let directory = KeyDirectory::create();
+    let directory = TestDirectory::create();
     let (current, _) = directory.save_share(1);
     let running = directory.load_keyring();
     let marker = directory.lose_wrapping_key(&current);
@@ -130,7 +141,7 @@ fn retired_share_stays_and_is_reported_until_its_replacement_loads() {
 #[test]
 fn current_and_pending_shares_survive_the_loss_of_their_public_files() {
     for (epoch, has_epoch_file) in [(1, true), (1, false), (2, true), (2, false)] {
-        let directory = KeyDirectory::create();
+        let directory = TestDirectory::create();
         let (current, current_path) = directory.save_share(1);
         let keyring = directory.load_keyring();
         let (_, path) = directory.save_share(epoch);
@@ -148,7 +159,7 @@ fn current_and_pending_shares_survive_the_loss_of_their_public_files() {
 
 #[test]
 fn retained_identity_is_replaced_by_the_current_one() {
-    let directory = KeyDirectory::create();
+    let directory = TestDirectory::create();
     directory
         .load_keyring()
         .erase_retired_keys(&directory.create_missed_configuration(1));
@@ -169,7 +180,7 @@ fn retained_identity_is_replaced_by_the_current_one() {
 
 #[test]
 fn identity_that_only_a_card_holds_is_retained() {
-    let directory = KeyDirectory::create();
+    let directory = TestDirectory::create();
     let keyring = directory.load_keyring();
     let card = directory.save_card(0, &deal_keys(1).1.identity);
     let current = directory.create_missed_configuration(2);
@@ -180,7 +191,7 @@ fn identity_that_only_a_card_holds_is_retained() {
 
 #[test]
 fn share_is_reported_between_the_handover_and_its_erasure() {
-    let directory = KeyDirectory::create();
+    let directory = TestDirectory::create();
     let (current, _) = directory.save_share(1);
     let keyring = directory.load_keyring();
     assert!(!keyring.has_retired_keys());
@@ -196,12 +207,15 @@ fn share_is_reported_between_the_handover_and_its_erasure() {
 #[test]
 fn shares_and_cards_of_another_network_are_not_erased() {
     for has_share in [true, false] {
-        let directory = KeyDirectory::create();
+        let directory = TestDirectory::create();
         let path = if has_share {
             directory.save_share(1).1
         } else {
-            MemberKeys::reserve_directory(&directory.config, directory.genesis.to_network().id)
-                .unwrap();
+            MemberKeys::reserve_directory(
+                &directory.config.to_key_directory(),
+                directory.genesis.to_network().id,
+            )
+            .unwrap();
             directory
                 .save_card(0, &deal_keys(1).1.identity)
                 .get_path()
@@ -221,7 +235,7 @@ fn shares_and_cards_of_another_network_are_not_erased() {
 
 #[test]
 fn key_file_is_erased_only_if_it_holds_the_share_of_genesis() {
-    let directory = KeyDirectory::create();
+    let directory = TestDirectory::create();
     let (current, _) = directory.save_share(1);
     let (keyring, path) = (directory.load_keyring(), &directory.config.key_file);
     for (seed, is_kept) in [(9, true), (1, true), (0, false)] {
@@ -248,7 +262,7 @@ fn cards_of_resharings_stay_only_while_they_may_yield_a_missing_share() {
         (false, false, true),
         (false, true, false),
     ] {
-        let directory = KeyDirectory::create();
+        let directory = TestDirectory::create();
         let paths = names.map(|name| {
             let card = directory.save_card(0, &deal_keys(0).1.identity);
             let path = card.get_path().with_file_name(name);
@@ -270,7 +284,7 @@ fn cards_of_resharings_stay_only_while_they_may_yield_a_missing_share() {
 #[test]
 fn share_that_is_linked_with_key_file_is_erased_only_once_it_is_retired() {
     for is_key_file_the_link in [true, false] {
-        let directory = KeyDirectory::create();
+        let directory = TestDirectory::create();
         let (current, path) = directory.save_share(1);
         let (key_file, share_path) = (&directory.config.key_file, path.join("validator.key"));
         fs::remove_file(key_file).unwrap();
@@ -290,18 +304,20 @@ fn share_that_is_linked_with_key_file_is_erased_only_once_it_is_retired() {
 
 #[test]
 fn only_recorded_cards_and_those_of_the_current_key_stay_also_after_a_restore() {
-    let (directory, identity) = (KeyDirectory::create(), deal_keys(1).1.identity);
+    let (directory, identity) = (TestDirectory::create(), deal_keys(1).1.identity);
     let files = [1, 1, 1, 2].map(|epoch| directory.save_card(epoch, &identity));
     let mut current = directory.create_missed_configuration(2);
     current.change.set_fresh_key(vec![MemberCards {
         current: files[0].get_encryption_key().unwrap(),
         next: files[1].get_encryption_key().unwrap(),
     }]);
-    let backup = files[2].read_secret(&directory.config).unwrap();
+    let backup = files[2]
+        .read_secret(&directory.config.to_key_directory())
+        .unwrap();
     // The second pass follows a change that keeps the key, as a cancellation does.
     for _ in 0..2 {
         backup
-            .save(&directory.config, CardRole::Current, 1)
+            .save(&directory.config.to_key_directory(), CardRole::Current, 1)
             .unwrap();
         directory.load_keyring().erase_retired_keys(&current);
         assert_eq!(
@@ -314,13 +330,13 @@ fn only_recorded_cards_and_those_of_the_current_key_stay_also_after_a_restore() 
 
 #[test]
 fn marked_share_of_genesis_is_erased_without_its_wrapping_key() {
-    let directory = KeyDirectory::create();
+    let directory = TestDirectory::create();
     let config = &directory.config;
     (config.sealing.as_ref().unwrap())
         .seal_file(&config.key_file, "share-0")
         .unwrap();
     (directory.load_keyring().keys.lock())
-        .mark_genesis_share(config)
+        .mark_genesis_share(&config.to_key_directory())
         .unwrap();
     let (current, _) = directory.save_share(1);
     directory.lose_wrapping_key(&Configuration::from_genesis(&directory.genesis));
@@ -336,7 +352,7 @@ fn failed_erasure_behind_a_link_is_repeated_and_blocks_no_other_erasure() {
     capabilities.effective.remove(capabilities.permitted);
     rustix::thread::set_capabilities(None, capabilities).unwrap();
 
-    let (directory, target_directory) = (KeyDirectory::create(), tempfile::tempdir().unwrap());
+    let (directory, target_directory) = (TestDirectory::create(), tempfile::tempdir().unwrap());
     let link = directory.save_share(1).1.join("validator.key");
     let target = target_directory.path().join("share.key");
     fs::rename(&link, &target).unwrap();

@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use morrow_storage::{DirectoryIds, FileDisk};
 use morrow_types::{MemberId, Network};
 
+use crate::Config;
 use crate::lock::Mutex;
-use crate::{Config, get_key_directory};
 
 /// A backup escapes detection only if the validator crashes within this time after it was made.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
@@ -33,7 +33,9 @@ impl DirectoryGuard {
         network: &Network,
         member: MemberId,
     ) -> Result<Self> {
-        let key_disk = Arc::new(FileDisk::open_shared(get_key_directory(config)?)?);
+        let key_disk = Arc::new(FileDisk::open_shared(
+            config.to_key_directory().get_path()?,
+        )?);
         let ids = DirectoryIds::new(disk, key_disk, network, member.to_address());
         let path = config.data_directory.display();
         if (ids.void_outdated_votes())

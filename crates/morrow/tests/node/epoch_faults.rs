@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use morrow_api::proto;
 use morrow_crypto::SigningKey;
-use morrow_node::{Config, save_epoch_keys};
+use morrow_keys::save_epoch_keys;
+use morrow_node::Config;
 use morrow_types::Configuration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -188,7 +189,7 @@ async fn identity_of_an_unsubmitted_change_receives_no_batch() {
     for id in [0, 3] {
         network.stop_validator(id, Signal::TERM);
         let config = Config::load(&network.get_path(id, "config.toml")).unwrap();
-        save_epoch_keys(&config, &configuration, &keys[id]).unwrap();
+        save_epoch_keys(&config.to_key_directory(), &configuration, &keys[id]).unwrap();
     }
     network.start_validators(0..1);
 

@@ -8,8 +8,8 @@ use morrow_api::Node;
 use morrow_client::{Connector, Lookup, Outcome, get_unix_ms};
 use morrow_crypto::{Bls, SigningKey, deal_keys};
 use morrow_dkg::MemberSecret;
-use morrow_keys::ValidatorKeys;
-use morrow_node::{Config, initialize_data_directory, save_epoch_keys, write_validator_directory};
+use morrow_keys::{ValidatorKeys, save_epoch_keys};
+use morrow_node::{Config, initialize_data_directory, write_validator_directory};
 use morrow_types::{
     AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberCards, MemberId,
     Package, Receipt, SkipList,
@@ -171,7 +171,12 @@ impl Operators {
         let (configuration, keys) = self.deal_fresh_key(change);
         let network = &mut self.network;
         for id in 1..JOINER {
-            save_epoch_keys(&load_config(network, id), &configuration, &keys[id - 1]).unwrap();
+            save_epoch_keys(
+                &load_config(network, id).to_key_directory(),
+                &configuration,
+                &keys[id - 1],
+            )
+            .unwrap();
         }
         let mut config = load_config(network, 1);
         (config.key_file, config.data_directory) = ("validator.key".into(), "data".into());
@@ -184,7 +189,7 @@ impl Operators {
         )
         .unwrap();
         let (config, address) = (load_config(network, JOINER), MemberId(4).to_address());
-        save_epoch_keys(&config, &configuration, &keys[3]).unwrap();
+        save_epoch_keys(&config.to_key_directory(), &configuration, &keys[3]).unwrap();
         initialize_data_directory(&config.data_directory, &self.genesis.to_network(), address)
             .unwrap();
         configuration
@@ -339,7 +344,7 @@ async fn new_identity_late_share_and_lost_disk_all_end_in_service() {
     let (configuration, keys) = operators.deal_fresh_key(change);
     for id in [1, 3, JOINER] {
         save_epoch_keys(
-            &load_config(&operators.network, id),
+            &load_config(&operators.network, id).to_key_directory(),
             &configuration,
             &keys[id - 1],
         )
@@ -350,7 +355,7 @@ async fn new_identity_late_share_and_lost_disk_all_end_in_service() {
         .await;
     assert_eq!(operators.network.get_metric(2, "morrow_voting"), 0.0);
     save_epoch_keys(
-        &load_config(&operators.network, 2),
+        &load_config(&operators.network, 2).to_key_directory(),
         &configuration,
         &keys[1],
     )

@@ -7,19 +7,17 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use morrow_keys::create_public_file;
 use morrow_types::{LogVerifier, TrustRow, TrustTable, read_text_file};
 
-use super::get_key_directory;
-use crate::Config;
+use crate::{KeyDirectory, create_public_file};
 
-fn get_path(config: &Config, table: &TrustTable) -> PathBuf {
+fn get_path(key_directory: &KeyDirectory, table: &TrustTable) -> PathBuf {
     let name = format!("group-keys-{}.json", table.get_network_id());
-    config.key_file.with_file_name(name)
+    key_directory.key_file.with_file_name(name)
 }
 
-fn read_table(config: &Config, trusted: &TrustTable) -> Result<Option<TrustTable>> {
-    let path = get_path(config, trusted);
+fn read_table(key_directory: &KeyDirectory, trusted: &TrustTable) -> Result<Option<TrustTable>> {
+    let path = get_path(key_directory, trusted);
     if matches!(path.try_exists(), Ok(false)) {
         return Ok(None);
     }
@@ -31,13 +29,17 @@ fn read_table(config: &Config, trusted: &TrustTable) -> Result<Option<TrustTable
 }
 
 /// Adds the stored keys to `verifier`. A damaged file is skipped, because peers can prove its keys again.
-pub fn load_group_keys(config: &Config, verifier: &LogVerifier) -> Result<()> {
+pub fn load_group_keys(key_directory: &KeyDirectory, verifier: &LogVerifier) -> Result<()> {
     let trusted = verifier.get_table();
-    let stored = read_table(config, &trusted).inspect_err(|error| tracing::warn!("{error:#}"));
+    let stored =
+        read_table(key_directory, &trusted).inspect_err(|error| tracing::warn!("{error:#}"));
     let Ok(Some(stored)) = stored else {
         return Ok(());
     };
-    let (path, genesis_path) = (get_path(config, &trusted), config.genesis.display());
+    let (path, genesis_path) = (
+        get_path(key_directory, &trusted),
+        key_directory.genesis_file.display(),
+    );
     (verifier.merge_table(&stored))
         .with_context(|| format!("{} conflicts with {genesis_path}", path.display()))?;
     ensure!(
@@ -50,8 +52,8 @@ pub fn load_group_keys(config: &Config, verifier: &LogVerifier) -> Result<()> {
 }
 
 /// Atomically replaces the stored keys with those of `table`, unless the file already has them.
-pub fn save_group_keys(config: &Config, table: &TrustTable) -> Result<()> {
-    if let Ok(Some(mut stored)) = read_table(config, table)
+pub fn save_group_keys(key_directory: &KeyDirectory, table: &TrustTable) -> Result<()> {
+    if let Ok(Some(mut stored)) = read_table(key_directory, table)
         && !stored.merge(table)?
     {
         return Ok(());
@@ -59,12 +61,12 @@ pub fn save_group_keys(config: &Config, table: &TrustTable) -> Result<()> {
     if table.get_later_rows().is_empty() {
         return Ok(());
     }
-    let path = get_path(config, table);
+    let path = get_path(key_directory, table);
     let staged = path.with_file_name(format!(".tmp{:x}", rand::random::<u64>()));
     create_public_file(
         &staged,
         serde_json::to_string_pretty(table.get_later_rows())? + "\n",
     )?;
     fs::rename(&staged, &path).with_context(|| format!("cannot replace {}", path.display()))?;
-    Ok(File::open(get_key_directory(config)?)?.sync_all()?)
+    Ok(File::open(key_directory.get_path()?)?.sync_all()?)
 }

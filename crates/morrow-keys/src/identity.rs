@@ -8,13 +8,11 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use morrow_crypto::SigningKey;
-use morrow_keys::{create_sealed_file, decode_secret, read_sealed_file};
+use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::MemberId;
 use zeroize::Zeroizing;
 
-use super::get_key_directory;
-use crate::Config;
+use crate::{KeyDirectory, create_sealed_file, decode_secret, read_sealed_file};
 
 const FILE_NAME: &str = "retained-identity.key";
 const SEALING_LABEL: &str = "identity";
@@ -23,22 +21,31 @@ const FORMAT_PREFIX: &str = "morrow-identity-1:";
 
 /// The contents of `retained-identity.key`.
 pub struct StoredIdentity {
-    pub(super) member: MemberId,
-    pub(super) key: SigningKey,
+    pub(crate) member: MemberId,
+    pub(crate) key: SigningKey,
 }
 
 impl StoredIdentity {
     /// Returns the path and the sealing label of the file.
-    pub fn describe_file(config: &Config) -> (PathBuf, &'static str) {
-        (config.key_file.with_file_name(FILE_NAME), SEALING_LABEL)
+    pub fn describe_file(key_directory: &KeyDirectory) -> (PathBuf, &'static str) {
+        (
+            key_directory.key_file.with_file_name(FILE_NAME),
+            SEALING_LABEL,
+        )
     }
 
-    pub(super) fn load(config: &Config) -> Result<Option<Self>> {
-        let (path, _) = Self::describe_file(config);
+    /// Returns the public key of the stored identity.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.key.public_key()
+    }
+
+    /// Reads the file, if it exists.
+    pub fn load(key_directory: &KeyDirectory) -> Result<Option<Self>> {
+        let (path, _) = Self::describe_file(key_directory);
         if !path.exists() {
             return Ok(None);
         }
-        let bytes = read_sealed_file(&path, config.sealing.as_ref())?;
+        let bytes = read_sealed_file(&path, key_directory.sealing.as_ref())?;
         let parse = || {
             let fields = str::from_utf8(&bytes)
                 .ok()?
@@ -55,14 +62,19 @@ impl StoredIdentity {
     }
 
     /// Creates the file, or replaces it atomically.
-    pub(super) fn save(&self, config: &Config) -> Result<()> {
-        let (path, label) = Self::describe_file(config);
+    pub(crate) fn save(&self, key_directory: &KeyDirectory) -> Result<()> {
+        let (path, label) = Self::describe_file(key_directory);
         let seed = Zeroizing::new(hex::encode(&Zeroizing::new(self.key.to_seed())[..]));
         let text =
             Zeroizing::new([FORMAT_PREFIX, &self.member.to_string(), ":", &seed, "\n"].concat());
         let staged = path.with_file_name(format!(".tmp{:x}", rand::random::<u64>()));
-        create_sealed_file(&staged, config.sealing.as_ref(), label, text.as_bytes())?;
+        create_sealed_file(
+            &staged,
+            key_directory.sealing.as_ref(),
+            label,
+            text.as_bytes(),
+        )?;
         fs::rename(&staged, &path).with_context(|| format!("cannot replace {}", path.display()))?;
-        Ok(File::open(get_key_directory(config)?)?.sync_all()?)
+        Ok(File::open(key_directory.get_path()?)?.sync_all()?)
     }
 }

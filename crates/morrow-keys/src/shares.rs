@@ -8,19 +8,21 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Bls, Digest, PublicKey, ShareSigner, SigningKey, hash_parts};
-use morrow_keys::{GENESIS_SHARE_LABEL, ValidatorKeys, create_public_file};
+use morrow_service::read_secret_file;
 use morrow_storage::create_directory;
 use morrow_types::{Configuration, MemberId, read_text_file};
 
-use super::cards::list_card_files;
-use super::{StoredIdentity, list_directory, process_all};
-use crate::{Config, read_secret_file};
+use crate::cards::list_card_files;
+use crate::{
+    GENESIS_SHARE_LABEL, KeyDirectory, StoredIdentity, ValidatorKeys, create_public_file,
+    list_directory, process_all,
+};
 
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
 const CONFIGURATION_FILE_NAME: &str = "configuration.json";
 /// Followed by the share's first epoch, it names an empty file.
 const EPOCH_FILE_PREFIX: &str = "epoch-";
-pub(super) const KEY_FILE_NAME: &str = "validator.key";
+pub(crate) const KEY_FILE_NAME: &str = "validator.key";
 
 /// The contents of a key file, checked against the configuration that introduced its share.
 pub struct StoredShare {
@@ -43,7 +45,7 @@ pub struct MemberKeys {
     pub identity: Option<StoredIdentity>,
     /// By the path of a card. A member that is skipped before its `finish` has its new
     /// identity key nowhere else.
-    pub(super) card_identities: BTreeMap<PathBuf, SigningKey>,
+    pub(crate) card_identities: BTreeMap<PathBuf, SigningKey>,
 }
 
 impl StoredShare {
@@ -51,7 +53,7 @@ impl StoredShare {
     pub const PARENT_FILE_NAME: &str = "parent-configuration.json";
 
     /// Checks that `keys` belong to a member of `configuration`.
-    pub(super) fn new(
+    pub(crate) fn new(
         path: PathBuf,
         configuration: Arc<Configuration>,
         keys: ValidatorKeys,
@@ -82,13 +84,13 @@ impl StoredShare {
 
     /// Fails unless a restart would load this share. It always unseals the key file, because the
     /// wrapping key can be lost while the file stays the same.
-    pub(super) fn check_file(&self, config: &Config) -> Result<()> {
-        let configuration = if self.path == config.key_file {
+    pub fn check_file(&self, key_directory: &KeyDirectory) -> Result<()> {
+        let configuration = if self.path == key_directory.key_file {
             self.configuration.clone()
         } else {
             require_configuration(&self.path.with_file_name(""))?
         };
-        let keys = ValidatorKeys::load(&self.path, config.sealing.as_ref())?;
+        let keys = ValidatorKeys::load(&self.path, key_directory.sealing.as_ref())?;
         let stored = Self::new(self.path.clone(), configuration, keys);
         ensure!(
             stored.is_ok_and(|stored| {
@@ -101,7 +103,7 @@ impl StoredShare {
     }
 
     /// Reads [`Self::PARENT_FILE_NAME`], if it exists.
-    pub(super) fn read_parent(&self) -> Result<Option<Arc<Configuration>>> {
+    pub fn read_parent(&self) -> Result<Option<Arc<Configuration>>> {
         read_configuration_file(&self.path.with_file_name(Self::PARENT_FILE_NAME))
     }
 
@@ -120,39 +122,47 @@ impl StoredShare {
 
 impl MemberKeys {
     /// Adds every valid key file that is not yet loaded, and returns the error of the first invalid one.
-    pub fn load_new_files(&mut self, config: &Config, genesis: &Arc<Configuration>) -> Result<()> {
-        let mut result = self.load_share(config, config.key_file.clone(), || {
-            Ok((genesis.clone(), config.genesis.clone()))
+    pub fn load_new_files(
+        &mut self,
+        key_directory: &KeyDirectory,
+        genesis: &Arc<Configuration>,
+    ) -> Result<()> {
+        let mut result = self.load_share(key_directory, key_directory.key_file.clone(), || {
+            Ok((genesis.clone(), key_directory.genesis_file.clone()))
         });
         if self.identity.is_none() {
-            let loaded = StoredIdentity::load(config);
+            let loaded = StoredIdentity::load(key_directory);
             result = result.and(loaded.map(|identity| self.identity = identity));
         }
-        result = result.and(process_all(list_share_directories(config)?, |directory| {
-            self.load_share(config, directory.join(KEY_FILE_NAME), || {
-                let configuration = require_configuration(&directory)?;
-                let public_path = directory.join(CONFIGURATION_FILE_NAME);
-                let (network, expected) = (configuration.change.network, genesis.change.network);
-                ensure!(
-                    network == expected,
-                    "{} is for network {network}, expected {expected}",
-                    public_path.display()
-                );
-                Ok((configuration, public_path))
-            })
-        }));
+        result = result.and(process_all(
+            list_share_directories(key_directory)?,
+            |directory| {
+                self.load_share(key_directory, directory.join(KEY_FILE_NAME), || {
+                    let configuration = require_configuration(&directory)?;
+                    let public_path = directory.join(CONFIGURATION_FILE_NAME);
+                    let (network, expected) =
+                        (configuration.change.network, genesis.change.network);
+                    ensure!(
+                        network == expected,
+                        "{} is for network {network}, expected {expected}",
+                        public_path.display()
+                    );
+                    Ok((configuration, public_path))
+                })
+            },
+        ));
         // An abandoned card's wrapping key may be destroyed, which must not fail `--check`.
-        if let Err(error) = self.load_card_identities(config) {
+        if let Err(error) = self.load_card_identities(key_directory) {
             tracing::debug!("{error:#}");
         }
         result
     }
 
     /// Adds the identity key of every card, and returns the first error.
-    pub(super) fn load_card_identities(&mut self, config: &Config) -> Result<()> {
-        process_all(list_card_files(config)?, |card| {
+    pub(crate) fn load_card_identities(&mut self, key_directory: &KeyDirectory) -> Result<()> {
+        process_all(list_card_files(key_directory)?, |card| {
             if let Entry::Vacant(entry) = self.card_identities.entry(card.get_path().into()) {
-                entry.insert(card.read_secret(config)?.identity);
+                entry.insert(card.read_secret(key_directory)?.identity);
             }
             Ok(())
         })
@@ -160,13 +170,13 @@ impl MemberKeys {
 
     /// Records that a sealed `key_file` holds the share of genesis. A restored copy is then erased
     /// although its wrapping key is destroyed.
-    pub fn mark_genesis_share(&self, config: &Config) -> Result<()> {
-        if config.sealing.is_some()
+    pub fn mark_genesis_share(&self, key_directory: &KeyDirectory) -> Result<()> {
+        if key_directory.sealing.is_some()
             && self
                 .shares
                 .iter()
-                .any(|share| share.path == config.key_file)
-            && let Ok(path) = get_genesis_marker_path(config)
+                .any(|share| share.path == key_directory.key_file)
+            && let Ok(path) = get_genesis_marker_path(key_directory)
             && !path.exists()
         {
             create_public_file(&path, [])?;
@@ -191,7 +201,7 @@ impl MemberKeys {
     }
 
     /// Returns the identity keys: those of cards, and then the others from the oldest to the newest.
-    pub(super) fn list_identities(&self) -> Vec<SigningKey> {
+    pub fn list_identities(&self) -> Vec<SigningKey> {
         let mut keys = Vec::from_iter(self.card_identities.values().cloned());
         keys.extend(self.identity.iter().map(|identity| identity.key.clone()));
         keys.extend(self.shares.iter().map(|share| share.keys.identity.clone()));
@@ -205,7 +215,7 @@ impl MemberKeys {
     /// `read_public_file` returns the share's configuration, with the path that it came from.
     fn load_share(
         &mut self,
-        config: &Config,
+        key_directory: &KeyDirectory,
         path: PathBuf,
         read_public_file: impl FnOnce() -> Result<(Arc<Configuration>, PathBuf)>,
     ) -> Result<()> {
@@ -216,7 +226,7 @@ impl MemberKeys {
             return Ok(());
         }
         let (configuration, public_path) = read_public_file()?;
-        let keys = ValidatorKeys::load(&path, config.sealing.as_ref())?;
+        let keys = ValidatorKeys::load(&path, key_directory.sealing.as_ref())?;
         let share = StoredShare::new(path.clone(), configuration, keys)
             .with_context(|| format!("{name} does not match {}", public_path.display()))?;
         let (member, expected) = (share.member, self.get_member().unwrap_or(share.member));
@@ -243,11 +253,11 @@ pub fn get_share_label(configuration: &Configuration) -> String {
 /// Stores a member's `keys` for `configuration`, and returns their directory. The validator deletes
 /// that directory with all its contents once the share is retired.
 pub fn save_epoch_keys(
-    config: &Config,
+    key_directory: &KeyDirectory,
     configuration: &Configuration,
     keys: &ValidatorKeys,
 ) -> Result<PathBuf> {
-    let directory = get_share_directory(config, configuration);
+    let directory = get_share_directory(key_directory, configuration);
     let (key_path, public_path) = (
         directory.join(KEY_FILE_NAME),
         directory.join(CONFIGURATION_FILE_NAME),
@@ -274,7 +284,7 @@ pub fn save_epoch_keys(
         )?;
     }
     if key_path.exists() {
-        share.check_file(config).with_context(|| {
+        share.check_file(key_directory).with_context(|| {
             format!(
                 "{} exists and is unusable; delete it and repeat this command",
                 key_path.display()
@@ -283,7 +293,7 @@ pub fn save_epoch_keys(
     } else {
         keys.save(
             &key_path,
-            config.sealing.as_ref(),
+            key_directory.sealing.as_ref(),
             &get_share_label(configuration),
         )?;
     }
@@ -292,23 +302,26 @@ pub fn save_epoch_keys(
 
 /// Returns the path of the empty file that [`MemberKeys::mark_genesis_share`] creates for the present
 /// contents of `key_file`. Fails if the validator has erased those.
-pub(super) fn get_genesis_marker_path(config: &Config) -> Result<PathBuf> {
-    let digest = hash_parts(&[&read_secret_file(&config.key_file)?]);
-    Ok(config
+pub(crate) fn get_genesis_marker_path(key_directory: &KeyDirectory) -> Result<PathBuf> {
+    let digest = hash_parts(&[&read_secret_file(&key_directory.key_file)?]);
+    Ok(key_directory
         .key_file
         .with_file_name(format!("genesis-share-{digest}")))
 }
 
-pub(super) fn get_epochs_directory(config: &Config) -> PathBuf {
-    config.key_file.with_file_name(EPOCHS_DIRECTORY_NAME)
+pub(crate) fn get_epochs_directory(key_directory: &KeyDirectory) -> PathBuf {
+    key_directory.key_file.with_file_name(EPOCHS_DIRECTORY_NAME)
 }
 
-pub(super) fn get_share_directory(config: &Config, configuration: &Configuration) -> PathBuf {
-    get_epochs_directory(config).join(configuration.compute_digest().to_string())
+pub(crate) fn get_share_directory(
+    key_directory: &KeyDirectory,
+    configuration: &Configuration,
+) -> PathBuf {
+    get_epochs_directory(key_directory).join(configuration.compute_digest().to_string())
 }
 
-pub(super) fn list_share_directories(config: &Config) -> Result<Vec<PathBuf>> {
-    let mut paths = list_directory(&get_epochs_directory(config))?;
+pub(crate) fn list_share_directories(key_directory: &KeyDirectory) -> Result<Vec<PathBuf>> {
+    let mut paths = list_directory(&get_epochs_directory(key_directory))?;
     paths.retain(|path| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         name.parse::<Digest>().is_ok()
@@ -317,7 +330,7 @@ pub(super) fn list_share_directories(config: &Config) -> Result<Vec<PathBuf>> {
 }
 
 /// Returns the first epoch of the share in `directory`. Releases before 0.4.0 did not record it.
-pub(super) fn read_first_epoch(directory: &Path) -> Result<Option<u64>> {
+pub(crate) fn read_first_epoch(directory: &Path) -> Result<Option<u64>> {
     Ok(list_directory(directory)?.iter().find_map(|path| {
         let name = path.file_name()?.to_str()?;
         name.strip_prefix(EPOCH_FILE_PREFIX)?.parse().ok()
@@ -325,7 +338,7 @@ pub(super) fn read_first_epoch(directory: &Path) -> Result<Option<u64>> {
 }
 
 /// Like [`read_configuration`], and fails if the file is missing.
-pub(super) fn require_configuration(directory: &Path) -> Result<Arc<Configuration>> {
+pub(crate) fn require_configuration(directory: &Path) -> Result<Arc<Configuration>> {
     read_configuration(directory)?.with_context(|| {
         format!(
             "{} is missing; copy it from another member, or delete its directory if that change was abandoned",
@@ -335,7 +348,7 @@ pub(super) fn require_configuration(directory: &Path) -> Result<Arc<Configuratio
 }
 
 /// Returns `None` if the file is missing, as after an interrupted creation of the share's `directory`.
-pub(super) fn read_configuration(directory: &Path) -> Result<Option<Arc<Configuration>>> {
+pub(crate) fn read_configuration(directory: &Path) -> Result<Option<Arc<Configuration>>> {
     read_configuration_file(&directory.join(CONFIGURATION_FILE_NAME))
 }
 

@@ -5,24 +5,22 @@
 
 use anyhow::{Result, ensure};
 use morrow_crypto::Digest;
-use morrow_keys::create_public_file;
 
-use super::shares::{list_share_directories, read_configuration};
-use super::{MemberKeys, get_key_directory, list_directory};
-use crate::Config;
+use crate::shares::{list_share_directories, read_configuration};
+use crate::{KeyDirectory, MemberKeys, create_public_file, list_directory};
 
 /// Followed by the network id, it names an empty file.
 const NETWORK_FILE_PREFIX: &str = "network-";
 
 impl MemberKeys {
     /// Fails if the key directory has shares or cards of another network than `expected`.
-    pub fn check_network(config: &Config, expected: Digest) -> Result<()> {
-        let paths = list_directory(&get_key_directory(config)?)?.into_iter();
+    pub fn check_network(key_directory: &KeyDirectory, expected: Digest) -> Result<()> {
+        let paths = list_directory(&key_directory.get_path()?)?.into_iter();
         let markers = paths.filter_map(|path| {
             let name = path.file_name()?.to_str()?;
             Some((name.strip_prefix(NETWORK_FILE_PREFIX)?.parse().ok()?, path))
         });
-        let shares = list_share_directories(config)?
+        let shares = list_share_directories(key_directory)?
             .into_iter()
             .filter_map(|path| Some((read_configuration(&path).ok()??.change.network, path)));
         for (network, path) in shares.chain(markers) {
@@ -36,9 +34,9 @@ impl MemberKeys {
     }
 
     /// Reserves the key directory for `network`. Call it before storing a secret that names none.
-    pub fn reserve_directory(config: &Config, network: Digest) -> Result<()> {
-        Self::check_network(config, network)?;
-        let path = config
+    pub fn reserve_directory(key_directory: &KeyDirectory, network: Digest) -> Result<()> {
+        Self::check_network(key_directory, network)?;
+        let path = key_directory
             .key_file
             .with_file_name(format!("{NETWORK_FILE_PREFIX}{network}"));
         if path.exists() {

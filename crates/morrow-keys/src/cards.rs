@@ -14,12 +14,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use morrow_crypto::{PublicShare, SigningKey};
 use morrow_dkg::MemberSecret;
-use morrow_keys::{create_sealed_file, read_sealed_file};
 use morrow_types::{Change, MemberId};
 use zeroize::Zeroizing;
 
-use super::list_directory;
-use crate::Config;
+use crate::{KeyDirectory, create_sealed_file, list_directory, read_sealed_file};
 
 const CARD_DIRECTORY_NAME: &str = "cards";
 const LABEL_KEY_BYTES: usize = 8;
@@ -72,10 +70,15 @@ impl CardSecret {
     }
 
     /// Durably stores the secret as one of `epoch`, unless that file exists.
-    pub fn save(&self, config: &Config, role: CardRole, epoch: u64) -> Result<CardFile> {
+    pub fn save(
+        &self,
+        key_directory: &KeyDirectory,
+        role: CardRole,
+        epoch: u64,
+    ) -> Result<CardFile> {
         let key = self.decryption.derive_encryption_key();
         let file = CardFile {
-            path: get_card_directory(config)
+            path: get_card_directory(key_directory)
                 .join(format!("{}-{epoch}-{key}.key", role.get_prefix())),
             role,
             epoch,
@@ -86,7 +89,7 @@ impl CardSecret {
             let text =
                 Zeroizing::new([&self.decryption.format_line()[..], &seed.format_line()].concat());
             let label = file.get_sealing_label();
-            create_sealed_file(&file.path, config.sealing.as_ref(), &label, &text)?;
+            create_sealed_file(&file.path, key_directory.sealing.as_ref(), &label, &text)?;
         }
         Ok(file)
     }
@@ -135,8 +138,8 @@ impl CardFile {
     }
 
     /// Unseals and parses the file.
-    pub fn read_secret(&self, config: &Config) -> Result<CardSecret> {
-        let text = read_sealed_file(&self.path, config.sealing.as_ref())?;
+    pub fn read_secret(&self, key_directory: &KeyDirectory) -> Result<CardSecret> {
+        let text = read_sealed_file(&self.path, key_directory.sealing.as_ref())?;
         let mut lines = text.split(|&byte| byte == b'\n');
         let mut parse_line = || {
             (lines.next().and_then(MemberSecret::parse_line))
@@ -149,7 +152,7 @@ impl CardFile {
     }
 
     /// Returns whether `member` erases the file once `current` has a durable block.
-    pub(super) fn is_retired(&self, current: &Change, member: MemberId, lacks_share: bool) -> bool {
+    pub(crate) fn is_retired(&self, current: &Change, member: MemberId, lacks_share: bool) -> bool {
         match self.encryption_key {
             Some(key) => current.retires_card(member, key, self.epoch),
             // With it, the earlier release can still compute a share that a resharing has dealt.
@@ -159,11 +162,11 @@ impl CardFile {
 }
 
 /// Returns every card secret of the member.
-pub fn list_card_files(config: &Config) -> Result<Vec<CardFile>> {
-    let paths = list_directory(&get_card_directory(config))?;
+pub fn list_card_files(key_directory: &KeyDirectory) -> Result<Vec<CardFile>> {
+    let paths = list_directory(&get_card_directory(key_directory))?;
     Ok(paths.into_iter().filter_map(CardFile::from_path).collect())
 }
 
-pub(super) fn get_card_directory(config: &Config) -> PathBuf {
-    config.key_file.with_file_name(CARD_DIRECTORY_NAME)
+pub(crate) fn get_card_directory(key_directory: &KeyDirectory) -> PathBuf {
+    key_directory.key_file.with_file_name(CARD_DIRECTORY_NAME)
 }
