@@ -42,3 +42,18 @@ Only the chosen options were built. The others were rejected by argument.
 
 Offline verifiers need an updated genesis file, and released verifiers refuse receipts above the first fresh key. Retired shares still forge receipts of their own heights.
 Closing that needs a certified accumulator of headers and a longer receipt, which was not built. The first fresh key needs every next member's card, because genesis records none.
+
+The ceremony costs what the resharing did. These are alternating runs of `morrow reconfigure rehearse --add 1 --remove 0 --no-submit` with 19 members, on four cores of a heavily loaded machine.
+The new binary had the optimized development profile. The cost at 150 members was not measured again.
+
+| | User CPU time of all members, s | Channel, kB |
+|---|---|---|
+| Resharing, release 0.4.0 | 24.8, 25.7, 26.6 | 704 to 708 |
+| Fresh key | 22.4, 26.2, 26.2 | 722 |
+
+## Checks
+
+`morrow sim sweep --scenario reconfigure --seeds 600` had no violation with 4 or with 7 validators, whose hostile members also hold every retired key.
+
+My first test of forged handovers still passed without the comparison of the two epochs. Its retired key had only one epoch, whose configuration the table pins.
+The forgery needs a second epoch of the same key, so the test now has one.
