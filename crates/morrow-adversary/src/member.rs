@@ -62,7 +62,7 @@ impl Member {
             network: setup.config.network,
             configuration,
             index: setup.config.index,
-            deadlines: Deadlines::new(&setup.timing),
+            deadlines: Deadlines::new(&setup.timing, 100),
             account: Account::new(&setup.config.seed, setup.sign_message),
             coalition: setup.coalition,
             forger: setup.forger,

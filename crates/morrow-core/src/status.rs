@@ -169,6 +169,11 @@ pub struct Status {
     pub mode: Mode,
     /// What timeouts add because this machine is short of CPU time.
     pub backoff_ms: u64,
+    /// What replaces the delay bound in the timeouts of views. It is at least that bound.
+    pub delay_estimate_ms: u64,
+    /// The longest round trip to the fastest quorum, with the checks and syncs at both ends. `None`
+    /// while no quorum answers.
+    pub quorum_round_trip_ms: Option<u64>,
     /// The data budget and its use.
     #[serde(flatten)]
     pub flow: FlowStatus,

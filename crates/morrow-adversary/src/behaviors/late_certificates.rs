@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_core::{DeltaPercent, Event, GUARD_AGE, scale_timeout};
+use morrow_core::{Event, GUARD_AGE};
 use morrow_types::{
     BatchId, Certificate, Message, Subject, TransferList, ValidatorIndex, ValidatorSet, View,
     get_first_index,
@@ -104,13 +104,7 @@ impl LateCertificates {
             }
             (Subject::Endorse { view, rank, .. }, Tactic::StaleCandidate) => {
                 if let Some(&proposed_at) = self.proposal_times.get(&(view, rank)) {
-                    let timeout = scale_timeout(
-                        &member.network,
-                        DeltaPercent(member.deadlines.rank_timeout),
-                        GUARD_AGE,
-                        rank,
-                    )
-                    .0;
+                    let timeout = member.deadlines.rank_timeout;
                     let wait = self.get_wait(member, timeout, Parameter::CandidateTimePercent);
                     member.count_action("stale-candidate");
                     self.release_certificate(member, proposed_at + wait, certificate);

@@ -189,7 +189,7 @@ impl HealthMonitor {
     }
 
     /// Returns when the next query is due. A query carries `claim`, so a change brings it forward.
-    pub fn get_query_time(&self, claim: &HealthClaim, is_caught_up: bool) -> Duration {
+    pub fn get_query_time(&self, claim: &HealthClaim, is_urgent: bool) -> Duration {
         let Some((queried_at, sent)) = &self.last_query else {
             return Duration::ZERO;
         };
@@ -204,7 +204,7 @@ impl HealthMonitor {
         if get_flags(sent) != get_flags(claim) {
             return *queried_at + self.periods.retry / 10;
         }
-        let Some(confirmed_at) = self.confirmed_at.filter(|_| is_caught_up) else {
+        let Some(confirmed_at) = self.confirmed_at.filter(|_| !is_urgent) else {
             return *queried_at + self.periods.retry;
         };
         let heartbeat = self.periods.heartbeat;

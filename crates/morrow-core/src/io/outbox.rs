@@ -1,6 +1,7 @@
 //! Messages that wait for the disk, or for another message to share a packet with.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use morrow_types::{Message, Subject, View, Vote};
@@ -9,7 +10,8 @@ use morrow_types::{Message, Subject, View, Vote};
 #[derive(Default)]
 pub(crate) struct Outbox {
     /// In order, so that a peer receives a certificate before the proposal that relies on it.
-    consensus: VecDeque<(u64, Message)>,
+    /// Each has its log count, and the time at which it was queued.
+    consensus: VecDeque<(u64, Duration, Message)>,
     /// Apart from `consensus`, so that consensus never waits for the data log.
     stored: VecDeque<(u64, u64, Vote)>,
     /// The highest view for which each kind of certificate has left.
@@ -21,12 +23,22 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push_consensus(&mut self, log_count: u64, message: Message) {
-        self.consensus.push_back((log_count, message));
+    pub fn push_consensus(&mut self, log_count: u64, now: Duration, message: Message) {
+        self.consensus.push_back((log_count, now, message));
     }
 
     pub fn push_stored(&mut self, log_count: u64, data_count: u64, vote: Vote) {
         self.stored.push_back((log_count, data_count, vote));
+    }
+
+    /// Returns when the oldest consensus message that needs one of `log_counts` was queued.
+    pub fn find_queue_time(&self, log_counts: RangeInclusive<u64>) -> Option<Duration> {
+        Some(
+            self.consensus
+                .iter()
+                .find(|entry| log_counts.contains(&entry.0))?
+                .1,
+        )
     }
 
     pub fn is_empty(&self) -> bool {
@@ -44,7 +56,7 @@ impl Outbox {
         data_count: u64,
     ) -> Option<Duration> {
         let mut synced = (self.consensus.iter()).take_while(|entry| entry.0 <= log_count);
-        let Some((_, Message::Certificate(certificate))) = synced.next() else {
+        let Some((_, _, Message::Certificate(certificate))) = synced.next() else {
             return None;
         };
         let is_routine = matches!(certificate.subject, Subject::Finalize { view, .. }
@@ -55,7 +67,7 @@ impl Outbox {
 
     /// Returns the next message that the synced counts allow.
     pub fn pop_synced(&mut self, log_count: u64, data_count: u64) -> Option<Message> {
-        if let Some((_, message)) = self.consensus.pop_front_if(|entry| entry.0 <= log_count) {
+        if let Some((_, _, message)) = self.consensus.pop_front_if(|entry| entry.0 <= log_count) {
             self.record_release(&message);
             return Some(message);
         }

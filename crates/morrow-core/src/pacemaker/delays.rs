@@ -10,6 +10,8 @@ use morrow_types::Network;
 use super::flow::MAX_POOLING_DELAY;
 use crate::io::DeltaPercent;
 
+/// Δ itself.
+pub const DELAY_BOUND: DeltaPercent = DeltaPercent(100);
 /// How often a validator checks whether it is stalled. If it is, it repeats its votes and
 /// certificates, because a broken connection may have lost them.
 pub const RESEND_PERIOD: DeltaPercent = DeltaPercent(500);
@@ -81,6 +83,12 @@ pub const ANSWER_HEARTBEATS: u32 = 12;
 /// Once a block is this many heartbeat periods late, an answer to a health query stays valid for
 /// only as long. A validator that is cut off then stops reporting itself caught up.
 pub const STALLED_ANSWER_HEARTBEATS: u32 = 3;
+
+/// Returns the limit of the delay estimate. It does not shrink with Δ, because only a block can
+/// correct a Δ that is far too small.
+pub fn get_max_delay_estimate(network: &Network) -> Duration {
+    network.get_delay(2000).max(Duration::from_secs(2))
+}
 
 /// Returns how long a validator may broadcast nothing before it sends a heartbeat. At the default
 /// block interval, its votes make heartbeats unnecessary.

@@ -5,10 +5,13 @@
 
 mod accusations;
 mod agreed_list;
+mod backoff;
 pub(crate) mod delays;
+mod designs;
 pub(crate) mod flow;
 mod mode;
 mod ready;
+mod round_trips;
 mod schedule;
 mod skip_list;
 mod state;
@@ -21,4 +24,6 @@ pub use self::mode::Mode;
 pub use self::skip_list::{SkipOutput, SkipPolicy};
 pub(crate) use self::state::Pacemaker;
 pub(crate) use self::ticks::Ticks;
-pub use self::timing::{GUARD_AGE, Timing, get_committee_size, get_rank_count, scale_timeout};
+pub use self::timing::{
+    DelaySource, GUARD_AGE, Timing, get_committee_size, get_rank_count, scale_timeout,
+};

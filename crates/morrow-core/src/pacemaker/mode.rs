@@ -111,7 +111,12 @@ impl ModeSelector {
             .min(io.get_delay(self.timing.max_combining_delay))
     }
 
-    /// Call when that wait has ended without a certificate.
+    /// Returns the longest usual time from a quorum of votes to their certificate.
+    pub fn get_certification_delay(&self, io: &Context) -> Duration {
+        self.get_combining_delay(io) + self.share_job_time
+    }
+
+    /// Call when the wait for a peer's certificate has timed out.
     pub fn record_combining_timeout(&mut self, io: &Context) {
         self.defers_combining = self.get_mode(io) == Mode::Overloaded;
     }

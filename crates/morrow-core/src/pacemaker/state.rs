@@ -3,18 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Accusation, Message, Offense, ValidatorIndex, View};
+use morrow_types::{Accusation, HealthClaim, Message, Offense, Subject, ValidatorIndex, View};
 
 use super::agreed_list::AgreedList;
-use super::delays::{RESEND_PERIOD, ROUND_TRIP, get_inactivity_timeout};
+use super::backoff::{Backoff, MeasuredDelays};
+use super::delays::{
+    DELAY_BOUND, RESEND_PERIOD, ROUND_TRIP, get_inactivity_timeout, get_max_delay_estimate,
+};
+use super::designs::OtherDesigns;
 use super::mode::{Mode, ModeSelector};
 use super::ready::Readiness;
+use super::round_trips::RoundTripMonitor;
 use super::schedule::ProposalSchedule;
 use super::skip_list::{SkipOutput, SkipPolicy};
 use super::ticks::Ticks;
 use super::timeout_limit::TimeoutLimit;
-use super::timing::{GUARD_AGE, Timing, get_rank_count, scale_timeout};
-use super::turns::{PendingTurns, TurnId};
+use super::timing::{DelaySource, GUARD_AGE, Timing, get_rank_count, scale_timeout};
+use super::turns::{PendingTurns, TurnId, TurnOutcome};
 use crate::io::{Context, DeltaPercent, Event, Timer, ViewStage};
 
 /// The times from which the current view's timeouts run.
@@ -44,6 +49,13 @@ pub(crate) struct Pacemaker {
     turns: PendingTurns,
     skip_list: Box<dyn SkipPolicy>,
     timeout_limit: TimeoutLimit,
+    round_trips: RoundTripMonitor,
+    backoff: Backoff,
+    designs: OtherDesigns,
+    /// The processing delay in the latest health query.
+    claimed_delay: Duration,
+    /// Whether a turn has failed since that query.
+    has_new_failure: bool,
 }
 
 /// Views, and when their blocks are due.
@@ -60,6 +72,14 @@ impl Pacemaker {
             turns: PendingTurns::default(),
             skip_list: Box::new(AgreedList::new(io.network, io.index, timing.skip_views)),
             timeout_limit: TimeoutLimit::new(io),
+            round_trips: RoundTripMonitor::new(io.network.validator_count),
+            backoff: Backoff::new(
+                timing.backoff_failure_count,
+                get_max_delay_estimate(&io.network),
+            ),
+            designs: OtherDesigns::default(),
+            claimed_delay: Duration::ZERO,
+            has_new_failure: false,
         }
     }
 
@@ -74,6 +94,7 @@ impl Pacemaker {
             ..ViewTimes::default()
         };
         self.readiness.enter_view(view);
+        self.designs.enter_view(io, view);
         self.skip_list.enter_view(io.now, view);
     }
 
@@ -97,8 +118,7 @@ impl Pacemaker {
         let deadline = io.now + self.get_delay(io, ROUND_TRIP);
         self.schedule.serve_ticks(io, view, cutoff, deadline);
         // A notarization can arrive before the timeout has started.
-        let turn_deadline = io.now + io.get_delay(self.timing.get_turn_timeout());
-        self.turns.limit_deadline((view, None), turn_deadline);
+        self.turns.start_deadline((view, None), io.now);
     }
 
     /// A block is due at every tick of the current mode. It is also due at the next short tick if the
@@ -196,11 +216,104 @@ impl Pacemaker {
     }
 }
 
+/// The delay estimate, which replaces Δ in the timeouts and deadlines of views.
+impl Pacemaker {
+    pub fn get_delay_estimate(&self, io: &Context) -> Duration {
+        self.get_measured_delay(io).max(self.backoff.get_delay())
+    }
+
+    /// Returns the estimate without the backoff. It is Δ while the quorum round trip is within 2Δ.
+    fn get_measured_delay(&self, io: &Context) -> Duration {
+        let delay_bound = io.get_delay(DELAY_BOUND);
+        match self.timing.delay_source {
+            DelaySource::RoundTrips => self.estimate_delay(io, self.round_trips.get_quorum_delay()),
+            DelaySource::Certificates => (self.designs.get_second_longest(8))
+                .max(self.round_trips.get_quorum_delay().unwrap_or_default())
+                .saturating_sub(delay_bound),
+            DelaySource::Votes => self.designs.get_second_longest(16) * 5 / 6,
+        }
+        .clamp(delay_bound, get_max_delay_estimate(&io.network))
+    }
+
+    /// Returns the estimate for a round trip of `peer_delay` plus the own processing delay. It is Δ
+    /// for a round trip within 2Δ.
+    fn estimate_delay(&self, io: &Context, peer_delay: Option<Duration>) -> Duration {
+        let round_trip = peer_delay.unwrap_or_default() + self.get_processing_delay(io);
+        let excess = round_trip.saturating_sub(io.get_delay(ROUND_TRIP));
+        (io.get_delay(DELAY_BOUND) + excess * self.timing.round_trip_gain_percent / 100)
+            .min(get_max_delay_estimate(&io.network))
+    }
+
+    pub fn get_quorum_round_trip(&self, io: &Context) -> Option<Duration> {
+        Some(self.round_trips.get_quorum_delay()? + self.get_processing_delay(io))
+    }
+
+    /// Returns the time that this validator needs from a quorum of votes until its next vote leaves.
+    pub fn get_processing_delay(&self, io: &Context) -> Duration {
+        self.mode.get_certification_delay(io) + self.round_trips.get_sync_delay()
+    }
+
+    pub fn record_message(&mut self, io: &Context, from: ValidatorIndex, message: &Message) {
+        self.designs
+            .record_message(io, self.timing.delay_source, from, message);
+    }
+
+    pub fn record_own_vote(&mut self, io: &Context, subject: Subject) {
+        if self.timing.delay_source == DelaySource::Votes {
+            self.designs.record_own_vote(io, subject);
+        }
+    }
+
+    pub fn record_certificate(&mut self, io: &Context, subject: &Subject) {
+        self.designs.record_certificate(io, subject);
+    }
+
+    /// Call with the longest time for which a message has waited for a sync that has just ended.
+    pub fn record_sync_wait(&mut self, wait: Duration) {
+        self.round_trips.record_sync_wait(wait);
+    }
+
+    /// Takes the `claim` of `peer`. `queried_at` is the time of the own query that it answers, if any.
+    /// Returns whether the delay estimate has fallen, so that a timeout may have ended.
+    pub fn receive_claim(
+        &mut self,
+        io: &Context,
+        peer: ValidatorIndex,
+        claim: &HealthClaim,
+        queried_at: Option<Duration>,
+    ) -> bool {
+        let previous_estimate = self.get_delay_estimate(io);
+        let claim = &HealthClaim {
+            processing_delay_ms: claim.processing_delay_ms
+                * u32::from(self.timing.delay_source == DelaySource::RoundTrips),
+            ..claim.clone()
+        };
+        self.round_trips.record_claim(peer, claim);
+        if let Some(queried_at) = queried_at {
+            self.round_trips.record_answer(io, peer, queried_at);
+        }
+        self.round_trips.update_quorum_delay(io);
+        self.get_delay_estimate(io) < previous_estimate
+    }
+
+    /// Returns whether the next health query should leave early: the links may have become slow, or
+    /// peers assume another processing delay of this validator.
+    pub fn is_measurement_outdated(&self, io: &Context) -> bool {
+        let change = self.get_processing_delay(io).abs_diff(self.claimed_delay);
+        self.has_new_failure || change > io.get_delay(DELAY_BOUND).max(self.claimed_delay) / 2
+    }
+
+    /// Call when a health query is broadcast.
+    pub fn record_query(&mut self, io: &Context) {
+        (self.claimed_delay, self.has_new_failure) = (self.get_processing_delay(io), false);
+    }
+}
+
 /// Timeouts. Each `poll_` method returns whether its timeout has ended, and otherwise sets a timer.
 impl Pacemaker {
-    /// Returns `delay` with the backoff.
+    /// Returns `delay` with the delay estimate in place of Δ.
     pub fn get_delay(&self, io: &Context, delay: DeltaPercent) -> Duration {
-        io.get_delay(delay) + self.get_backoff(io)
+        self.get_delay_estimate(io) * delay.0 / 100 + self.get_backoff(io)
     }
 
     pub fn get_backoff(&self, io: &Context) -> Duration {
@@ -211,7 +324,7 @@ impl Pacemaker {
         self.mode.set_combining_start(started_at);
     }
 
-    /// Call on the first message of `peer`, and on the first after it was inactive.
+    /// Call on the first message of a peer that was inactive.
     pub fn record_return(&mut self, io: &Context, peer: ValidatorIndex) {
         self.timeout_limit.record_return(io, peer);
     }
@@ -230,8 +343,7 @@ impl Pacemaker {
         let Some(started_at) = self.times.started_at else {
             return false;
         };
-        let deadline = started_at + io.get_delay(self.timing.get_turn_timeout());
-        self.turns.limit_deadline((self.view, None), deadline);
+        self.turns.start_deadline((self.view, None), started_at);
         let timeout_at = started_at + self.scale_delay(io, self.timing.view_timeout, 0);
         self.mode.poll_deadline(io, Timer::ViewTimeout, timeout_at)
     }
@@ -248,7 +360,7 @@ impl Pacemaker {
 
     /// Polls the wait before rank 0.
     pub fn poll_guard_start(&self, io: &mut Context) -> bool {
-        let start_at = self.times.entered_at + io.get_delay(self.timing.guard_start_delay);
+        let start_at = self.times.entered_at + self.get_delay(io, self.timing.guard_start_delay);
         self.get_age() <= GUARD_AGE || io.poll_timer(Timer::RankTimeout, start_at)
     }
 
@@ -291,6 +403,7 @@ impl Pacemaker {
 
     fn scale_delay(&self, io: &Context, timeout: DeltaPercent, rank: u8) -> Duration {
         io.get_delay(scale_timeout(&io.network, timeout, self.get_age(), rank))
+            .max(self.get_delay_estimate(io) * timeout.0 / 100)
     }
 
     /// Returns when the scaled and limited `timeout` of `rank` ends, if it runs from `started_at`.
@@ -302,28 +415,27 @@ impl Pacemaker {
         rank: u8,
     ) -> Duration {
         let limit = self.timeout_limit.get_limit(io, timeout, started_at);
-        started_at + self.scale_delay(io, timeout, rank).min(limit)
+        started_at
+            + self
+                .scale_delay(io, timeout, rank)
+                .min(limit)
+                .max(self.get_delay_estimate(io) * timeout.0 / 100)
     }
 }
 
 /// Turns and the skip list.
 impl Pacemaker {
-    /// Starts to judge the turn of `proposer` in the current view, unless a failure would say
-    /// nothing about the proposer.
+    /// Starts to judge the turn of `proposer` in the current view, once.
     pub fn open_turn(&mut self, io: &Context, rank: Option<u8>, proposer: ValidatorIndex) {
         let id = (self.view, rank);
-        let deadline = rank.map_or(Duration::MAX, |rank| {
-            self.times.rank_entered_at + self.scale_delay(io, self.timing.get_rank_deadline(), rank)
-        });
+        if self.turns.is_latest(id) {
+            return;
+        }
         // A stable network finalizes a block before a view reaches a higher age.
-        let is_stable = self.get_age() <= GUARD_AGE;
-        if is_stable
-            && io.now < deadline
-            && !self.turns.contains_turn(id)
-            && !is_connecting(io, proposer)
-        {
-            self.turns.open_turn(id, proposer);
-            self.turns.limit_deadline(id, deadline);
+        let is_accountable = self.get_age() <= GUARD_AGE && !is_connecting(io, proposer);
+        self.turns.open_turn(id, is_accountable.then_some(proposer));
+        if rank.is_some() {
+            self.turns.start_deadline(id, self.times.rank_entered_at);
         }
     }
 
@@ -346,11 +458,41 @@ impl Pacemaker {
         self.skip_list.is_skipped(proposer)
     }
 
-    /// Passes failed turns to the skip list, and carries out what it asks for.
-    pub fn update_skip_list(&mut self, io: &mut Context) {
-        for turn in self.turns.take_failed(io, &self.mode, self.finalized_view) {
-            self.skip_list.record_failure(io.now, turn);
+    /// Passes the outcomes of turns to the backoff and to the skip list.
+    pub fn judge_turns(&mut self, io: &mut Context) {
+        let estimate = self.get_delay_estimate(io);
+        let outcomes = self
+            .turns
+            .take_outcomes(self.finalized_view, |rank, started_at| {
+                let deadline = started_at + estimate * self.timing.get_turn_deadline(rank).0 / 100;
+                self.mode
+                    .poll_deadline(io, Timer::ProposerDeadline, deadline)
+            });
+        for outcome in outcomes {
+            let measured = MeasuredDelays {
+                quorum: self.get_measured_delay(io),
+                slowest_peer: self.estimate_delay(io, self.round_trips.get_slowest_delay()),
+            };
+            match outcome {
+                TurnOutcome::Finalized { rank, started_at } => {
+                    let duration = io.now - started_at.unwrap_or(io.now);
+                    let needed_delay = duration * 100 / self.timing.get_turn_deadline(rank).0;
+                    self.backoff.record_success(measured, needed_delay);
+                }
+                TurnOutcome::Failed(accusation) => {
+                    self.has_new_failure = true;
+                    self.backoff.record_failure(measured);
+                    if let Some(accusation) = accusation {
+                        self.skip_list.record_failure(io.now, accusation);
+                    }
+                }
+            }
         }
+        self.poll_skip_list(io);
+    }
+
+    /// Carries out what the skip list asks for.
+    fn poll_skip_list(&mut self, io: &mut Context) {
         while let Some(output) = self.skip_list.poll_output(io.now) {
             match output {
                 SkipOutput::Accused(Accusation { view, proposer }) => {

@@ -14,6 +14,18 @@ pub const GUARD_AGE: u64 = 5;
 /// correct a wrong Δ.
 const MIN_COVERED_DELAY_MS: u64 = 1600;
 
+/// What the delay estimate is measured from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DelaySource {
+    /// The round trips of health queries, plus the processing delays.
+    RoundTrips,
+    /// The time from entering a view until a quorum has forwarded its certificate.
+    Certificates,
+    /// The time from each own vote to its certificate.
+    Votes,
+}
+
 /// The timings of consensus and of the lanes' flushes.
 ///
 /// A validator always uses the default. The simulator replaces single values to show what each
@@ -50,6 +62,12 @@ pub struct Timing {
     pub rank_timeout: DeltaPercent,
     /// From leaving the last rank to the nullify vote: the skew, the confirmations and the votes.
     pub guard_final_timeout: DeltaPercent,
+    /// How much of the quorum round trip's excess over 2Δ the delay estimate adds to Δ, in percent.
+    pub round_trip_gain_percent: u32,
+    /// The backoff rises with each failed turn, once this many have failed in a row.
+    pub backoff_failure_count: u32,
+    /// What the delay estimate is measured from.
+    pub delay_source: DelaySource,
 }
 
 impl Default for Timing {
@@ -69,21 +87,22 @@ impl Default for Timing {
             guard_start_delay: DeltaPercent(200),
             rank_timeout: DeltaPercent(300),
             guard_final_timeout: DeltaPercent(300),
+            round_trip_gain_percent: 75,
+            backoff_failure_count: 4,
+            delay_source: DelaySource::RoundTrips,
         }
     }
 }
 
 impl Timing {
-    /// Returns the time from entering a rank by which its member's turn must be finalized. An honest
-    /// candidate arrives by the timeout, and the confirmations and two rounds of votes take 3Δ.
-    pub fn get_rank_deadline(&self) -> DeltaPercent {
-        DeltaPercent(self.rank_timeout.0.saturating_add(300))
-    }
-
-    /// Returns the time from the start of a view's timeout by which its leader's turn must be
-    /// finalized. An honest block is notarized by the timeout, and the finalize votes take Δ.
-    pub fn get_turn_timeout(&self) -> DeltaPercent {
-        DeltaPercent(self.view_timeout.0.saturating_add(100))
+    /// Returns the time from the start of a turn's timeout by which a block must be finalized. `rank`
+    /// is `None` in an ordinary view. An honest proposer has its notarization or its candidate by the
+    /// timeout. The finalize votes take Δ, and a candidate needs two more rounds before them.
+    pub fn get_turn_deadline(&self, rank: Option<u8>) -> DeltaPercent {
+        DeltaPercent(match rank {
+            None => self.view_timeout.0.saturating_add(100),
+            Some(_) => self.rank_timeout.0.saturating_add(300),
+        })
     }
 }
 

@@ -8,71 +8,95 @@ use std::time::Duration;
 
 use morrow_types::{Accusation, ValidatorIndex, View};
 
-use super::mode::ModeSelector;
 use super::timing::GUARD_AGE;
-use crate::io::{Context, Timer};
 
 /// Names a turn by its view and, in a guarded view, its rank.
 pub(crate) type TurnId = (View, Option<u8>);
 
 struct Turn {
-    proposer: ValidatorIndex,
-    deadline: Duration,
+    /// `None` if a failure would say nothing about the proposer.
+    proposer: Option<ValidatorIndex>,
+    /// The deadline runs from here.
+    started_at: Option<Duration>,
     has_failed: bool,
 }
 
-/// The turns whose outcome has not reached the skip list yet.
+pub(super) enum TurnOutcome {
+    /// A block was finalized before the deadline, which ran from `started_at`.
+    Finalized {
+        rank: Option<u8>,
+        started_at: Option<Duration>,
+    },
+    Failed(Option<Accusation>),
+}
+
+/// The turns that have no outcome yet.
 #[derive(Default)]
-pub(super) struct PendingTurns(BTreeMap<TurnId, Turn>);
+pub(super) struct PendingTurns {
+    turns: BTreeMap<TurnId, Turn>,
+    latest_id: Option<TurnId>,
+}
 
 impl PendingTurns {
-    /// Adds a turn without a deadline, unless it is pending already.
-    pub fn open_turn(&mut self, id: TurnId, proposer: ValidatorIndex) {
-        self.0.entry(id).or_insert(Turn {
-            proposer,
-            deadline: Duration::MAX,
-            has_failed: false,
-        });
+    /// Adds a turn without a deadline.
+    pub fn open_turn(&mut self, id: TurnId, proposer: Option<ValidatorIndex>) {
+        self.latest_id = Some(id);
+        self.turns.insert(
+            id,
+            Turn {
+                proposer,
+                started_at: None,
+                has_failed: false,
+            },
+        );
     }
 
-    pub fn contains_turn(&self, id: TurnId) -> bool {
-        self.0.contains_key(&id)
+    /// Returns whether `id` is the latest turn that was opened. It may have its outcome already.
+    pub fn is_latest(&self, id: TurnId) -> bool {
+        self.latest_id == Some(id)
     }
 
-    /// Makes `deadline` the latest time at which a finalization saves the turn, if it is pending.
-    pub fn limit_deadline(&mut self, id: TurnId, deadline: Duration) {
-        if let Some(turn) = self.0.get_mut(&id) {
-            turn.deadline = turn.deadline.min(deadline);
+    /// Starts the deadline of the turn, if it is pending and has none.
+    pub fn start_deadline(&mut self, id: TurnId, started_at: Duration) {
+        if let Some(turn) = self.turns.get_mut(&id) {
+            turn.started_at.get_or_insert(started_at);
         }
     }
 
     /// Fails the turn, if it is pending. No later finalization saves it.
     pub fn fail_turn(&mut self, id: TurnId) {
-        if let Some(turn) = self.0.get_mut(&id) {
+        if let Some(turn) = self.turns.get_mut(&id) {
             turn.has_failed = true;
         }
     }
 
-    /// Removes the turns that have an outcome, and returns those that have failed.
-    pub fn take_failed(
+    /// Removes the turns that have ended, and returns their outcomes, the oldest first.
+    /// `poll_deadline` takes a turn's rank and start, and returns whether its deadline has passed.
+    pub fn take_outcomes(
         &mut self,
-        io: &mut Context,
-        mode: &ModeSelector,
         finalized_view: View,
-    ) -> Vec<Accusation> {
-        let mut failed = Vec::new();
-        self.0.retain(|&(view, rank), turn| {
+        mut poll_deadline: impl FnMut(Option<u8>, Duration) -> bool,
+    ) -> Vec<TurnOutcome> {
+        let (mut outcomes, mut successful_view) = (Vec::new(), None);
+        self.turns.retain(|&(view, rank), turn| {
+            let started_at = turn.started_at;
+            if !turn.has_failed && view <= finalized_view {
+                // Later ranks start while the successful one is still being confirmed.
+                if successful_view.replace(view) != Some(view) {
+                    outcomes.push(TurnOutcome::Finalized { rank, started_at });
+                }
+                return false;
+            }
             // A finalization that ends the guard interrupts the committee, which is not at fault.
-            let is_interrupted = rank.is_some() && view < finalized_view.plus(GUARD_AGE);
-            if !turn.has_failed && (view <= finalized_view || is_interrupted) {
+            if !turn.has_failed && rank.is_some() && view < finalized_view.plus(GUARD_AGE) {
                 return false;
             }
             let has_failed =
-                turn.has_failed || mode.poll_deadline(io, Timer::ProposerDeadline, turn.deadline);
-            let proposer = turn.proposer;
-            failed.extend(has_failed.then_some(Accusation { view, proposer }));
+                turn.has_failed || started_at.is_some_and(|time| poll_deadline(rank, time));
+            let accusation = turn.proposer.map(|proposer| Accusation { view, proposer });
+            outcomes.extend(has_failed.then_some(TurnOutcome::Failed(accusation)));
             !has_failed
         });
-        failed
+        outcomes
     }
 }

@@ -89,6 +89,9 @@ impl Validator {
             is_guarded: self.consensus.is_guarded(),
             mode: self.pacemaker.get_mode(io),
             backoff_ms: self.pacemaker.get_backoff(io).as_millis() as u64,
+            delay_estimate_ms: self.pacemaker.get_delay_estimate(io).as_millis() as u64,
+            quorum_round_trip_ms: (self.pacemaker.get_quorum_round_trip(io))
+                .map(|time| time.as_millis() as u64),
             flow: FlowStatus {
                 upload_bytes_per_second: budgets.get_total_rate(),
                 data_usage_bytes_per_second: budgets.get_total_usage(),

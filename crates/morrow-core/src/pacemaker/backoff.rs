@@ -1,0 +1,75 @@
+//! Raises the delay estimate when turns keep failing although the quorum round trip allows them.
+//!
+//! That happens if hostile validators answer queries promptly and withhold their votes. No validator
+//! can tell such a turn from that of a hostile proposer. But hostile proposers rarely have many turns
+//! in a row, so only a series of failures raises the backoff. Only a finalized block lowers it, so
+//! hostile validators cannot keep it low during a stall.
+
+use std::time::Duration;
+
+/// Beyond the delay that the slowest peer explains, a failure adds only this fraction of the delay.
+/// Blocks then still finalize if the round trips miss a cause of delay.
+const UNEXPLAINED_GROWTH_DIVISOR: u32 = 16;
+
+/// The delay estimates that the measured round trips call for.
+#[derive(Clone, Copy)]
+pub(super) struct MeasuredDelays {
+    /// Suffices if the fastest quorum votes.
+    pub quorum: Duration,
+    /// Suffices whichever active peers vote.
+    pub slowest_peer: Duration,
+}
+
+pub(super) struct Backoff {
+    min_failure_count: u32,
+    max_delay: Duration,
+    delay: Duration,
+    /// The turns that have failed since the last success.
+    failure_count: u32,
+}
+
+impl Backoff {
+    pub fn new(min_failure_count: u32, max_delay: Duration) -> Self {
+        Self {
+            min_failure_count,
+            max_delay,
+            delay: Duration::ZERO,
+            failure_count: 0,
+        }
+    }
+
+    /// Returns the least delay estimate that the failed turns call for.
+    pub fn get_delay(&self) -> Duration {
+        self.delay
+    }
+
+    pub fn record_failure(&mut self, measured: MeasuredDelays) {
+        self.failure_count = self.failure_count.saturating_add(1);
+        if self.failure_count >= self.min_failure_count {
+            let failed_delay = self.delay.max(measured.quorum);
+            // Hostile proposers reach the first step most often, so it is smaller.
+            let is_first_step = self.failure_count == self.min_failure_count;
+            let step = if is_first_step {
+                failed_delay / 2
+            } else {
+                failed_delay
+            };
+            self.delay = (failed_delay + step)
+                .min(measured.slowest_peer)
+                .max(failed_delay + failed_delay / UNEXPLAINED_GROWTH_DIVISOR)
+                .min(self.max_delay);
+        }
+    }
+
+    /// `needed_delay` is the least delay estimate with which the turn would have met its deadline.
+    pub fn record_success(&mut self, measured: MeasuredDelays, needed_delay: Duration) {
+        self.failure_count = 0;
+        // Turns vary, so a backoff that is still needed keeps a margin.
+        let min_delay = if needed_delay > measured.quorum {
+            needed_delay * 2
+        } else {
+            Duration::ZERO
+        };
+        self.delay = min_delay.clamp(self.delay * 2 / 3, self.delay);
+    }
+}
