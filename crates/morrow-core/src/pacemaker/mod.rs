@@ -7,7 +7,7 @@ mod accusations;
 mod agreed_list;
 mod backoff;
 pub(crate) mod delays;
-mod designs;
+
 pub(crate) mod flow;
 mod mode;
 mod ready;
@@ -24,6 +24,4 @@ pub use self::mode::Mode;
 pub use self::skip_list::{SkipOutput, SkipPolicy};
 pub(crate) use self::state::Pacemaker;
 pub(crate) use self::ticks::Ticks;
-pub use self::timing::{
-    DelaySource, GUARD_AGE, Timing, get_committee_size, get_rank_count, scale_timeout,
-};
+pub use self::timing::{GUARD_AGE, Timing, get_committee_size, get_rank_count, scale_timeout};

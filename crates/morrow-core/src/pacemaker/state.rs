@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Accusation, HealthClaim, Message, Offense, Subject, ValidatorIndex, View};
+use morrow_types::{Accusation, HealthClaim, Message, Offense, ValidatorIndex, View};
 
 use super::agreed_list::AgreedList;
 use super::backoff::{Backoff, MeasuredDelays};
 use super::delays::{
     DELAY_BOUND, RESEND_PERIOD, ROUND_TRIP, get_inactivity_timeout, get_max_delay_estimate,
 };
-use super::designs::OtherDesigns;
 use super::mode::{Mode, ModeSelector};
 use super::ready::Readiness;
 use super::round_trips::RoundTripMonitor;
@@ -18,7 +17,7 @@ use super::schedule::ProposalSchedule;
 use super::skip_list::{SkipOutput, SkipPolicy};
 use super::ticks::Ticks;
 use super::timeout_limit::TimeoutLimit;
-use super::timing::{DelaySource, GUARD_AGE, Timing, get_rank_count, scale_timeout};
+use super::timing::{GUARD_AGE, Timing, get_rank_count, scale_timeout};
 use super::turns::{PendingTurns, TurnId, TurnOutcome};
 use crate::io::{Context, DeltaPercent, Event, Timer, ViewStage};
 
@@ -51,7 +50,6 @@ pub(crate) struct Pacemaker {
     timeout_limit: TimeoutLimit,
     round_trips: RoundTripMonitor,
     backoff: Backoff,
-    designs: OtherDesigns,
     /// The processing delay in the latest health query.
     claimed_delay: Duration,
     /// Whether a turn has failed since that query.
@@ -77,7 +75,6 @@ impl Pacemaker {
                 timing.backoff_failure_count,
                 get_max_delay_estimate(&io.network),
             ),
-            designs: OtherDesigns::default(),
             claimed_delay: Duration::ZERO,
             has_new_failure: false,
         }
@@ -94,7 +91,6 @@ impl Pacemaker {
             ..ViewTimes::default()
         };
         self.readiness.enter_view(view);
-        self.designs.enter_view(io, view);
         self.skip_list.enter_view(io.now, view);
     }
 
@@ -222,17 +218,9 @@ impl Pacemaker {
         self.get_measured_delay(io).max(self.backoff.get_delay())
     }
 
-    /// Returns the estimate without the backoff. It is Δ while the quorum round trip is within 2Δ.
+    /// Returns the estimate without the backoff.
     fn get_measured_delay(&self, io: &Context) -> Duration {
-        let delay_bound = io.get_delay(DELAY_BOUND);
-        match self.timing.delay_source {
-            DelaySource::RoundTrips => self.estimate_delay(io, self.round_trips.get_quorum_delay()),
-            DelaySource::Certificates => (self.designs.get_second_longest(8))
-                .max(self.round_trips.get_quorum_delay().unwrap_or_default())
-                .saturating_sub(delay_bound),
-            DelaySource::Votes => self.designs.get_second_longest(16) * 5 / 6,
-        }
-        .clamp(delay_bound, get_max_delay_estimate(&io.network))
+        self.estimate_delay(io, self.round_trips.get_quorum_delay())
     }
 
     /// Returns the estimate for a round trip of `peer_delay` plus the own processing delay. It is Δ
@@ -253,21 +241,6 @@ impl Pacemaker {
         self.mode.get_certification_delay(io) + self.round_trips.get_sync_delay()
     }
 
-    pub fn record_message(&mut self, io: &Context, from: ValidatorIndex, message: &Message) {
-        self.designs
-            .record_message(io, self.timing.delay_source, from, message);
-    }
-
-    pub fn record_own_vote(&mut self, io: &Context, subject: Subject) {
-        if self.timing.delay_source == DelaySource::Votes {
-            self.designs.record_own_vote(io, subject);
-        }
-    }
-
-    pub fn record_certificate(&mut self, io: &Context, subject: &Subject) {
-        self.designs.record_certificate(io, subject);
-    }
-
     /// Call with the longest time for which a message has waited for a sync that has just ended.
     pub fn record_sync_wait(&mut self, wait: Duration) {
         self.round_trips.record_sync_wait(wait);
@@ -283,11 +256,6 @@ impl Pacemaker {
         queried_at: Option<Duration>,
     ) -> bool {
         let previous_estimate = self.get_delay_estimate(io);
-        let claim = &HealthClaim {
-            processing_delay_ms: claim.processing_delay_ms
-                * u32::from(self.timing.delay_source == DelaySource::RoundTrips),
-            ..claim.clone()
-        };
         self.round_trips.record_claim(peer, claim);
         if let Some(queried_at) = queried_at {
             self.round_trips.record_answer(io, peer, queried_at);

@@ -14,18 +14,6 @@ pub const GUARD_AGE: u64 = 5;
 /// correct a wrong Δ.
 const MIN_COVERED_DELAY_MS: u64 = 1600;
 
-/// What the delay estimate is measured from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum DelaySource {
-    /// The round trips of health queries, plus the processing delays.
-    RoundTrips,
-    /// The time from entering a view until a quorum has forwarded its certificate.
-    Certificates,
-    /// The time from each own vote to its certificate.
-    Votes,
-}
-
 /// The timings of consensus and of the lanes' flushes.
 ///
 /// A validator always uses the default. The simulator replaces single values to show what each
@@ -66,8 +54,6 @@ pub struct Timing {
     pub round_trip_gain_percent: u32,
     /// The backoff rises with each failed turn, once this many have failed in a row.
     pub backoff_failure_count: u32,
-    /// What the delay estimate is measured from.
-    pub delay_source: DelaySource,
 }
 
 impl Default for Timing {
@@ -89,7 +75,6 @@ impl Default for Timing {
             guard_final_timeout: DeltaPercent(300),
             round_trip_gain_percent: 75,
             backoff_failure_count: 4,
-            delay_source: DelaySource::RoundTrips,
         }
     }
 }
