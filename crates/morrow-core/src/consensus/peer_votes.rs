@@ -17,7 +17,7 @@ const MAX_VIEW_LEAD: u64 = 8;
 #[derive(Default)]
 pub(super) struct ViewVotes {
     /// The senders of a notarize or a nullify vote.
-    pub voters: ValidatorSet,
+    voters: ValidatorSet,
     pub nullify_voters: ValidatorSet,
     /// A peer is listed only if its first vote was for that proposal, which bounds the entries.
     pub notarize_voters: BTreeMap<Digest, ValidatorSet>,
@@ -50,8 +50,7 @@ impl PeerVotes {
         (views.contains(&view)).then(|| self.votes.entry(view).or_default())
     }
 
-    /// Returns whether this vote is the (f + 1)-th for its subject, or makes the voters of its view
-    /// a quorum together with this validator.
+    /// Returns whether this vote is the (f + 1)-th for its subject.
     pub fn record_vote(
         &mut self,
         network: &Network,
@@ -74,7 +73,6 @@ impl PeerVotes {
             }
             _ => return false,
         };
-        (subject_voters.insert(from) && subject_voters.len() == network.get_honest_threshold())
-            || (is_first_vote && votes.voters.len() + 1 == network.quorum)
+        subject_voters.insert(from) && subject_voters.len() == network.get_honest_threshold()
     }
 }

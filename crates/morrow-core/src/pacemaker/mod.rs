@@ -16,7 +16,7 @@ mod schedule;
 mod skip_list;
 mod state;
 mod ticks;
-mod timeout_limit;
+
 mod timing;
 mod turns;
 
@@ -24,4 +24,4 @@ pub use self::mode::Mode;
 pub use self::skip_list::{SkipOutput, SkipPolicy};
 pub(crate) use self::state::Pacemaker;
 pub(crate) use self::ticks::Ticks;
-pub use self::timing::{GUARD_AGE, Timing, get_committee_size, get_rank_count, scale_timeout};
+pub use self::timing::{GUARD_AGE, Timing, get_committee_size, get_rank_count};

@@ -16,8 +16,7 @@ use super::round_trips::RoundTripMonitor;
 use super::schedule::ProposalSchedule;
 use super::skip_list::{SkipOutput, SkipPolicy};
 use super::ticks::Ticks;
-use super::timeout_limit::TimeoutLimit;
-use super::timing::{GUARD_AGE, Timing, get_rank_count, scale_timeout};
+use super::timing::{GUARD_AGE, Timing};
 use super::turns::{PendingTurns, TurnId, TurnOutcome};
 use crate::io::{Context, DeltaPercent, Event, Timer, ViewStage};
 
@@ -33,8 +32,6 @@ struct ViewTimes {
     started_at: Option<Duration>,
     /// When this validator entered the current rank of a guarded view.
     rank_entered_at: Duration,
-    /// When a quorum had voted notarize or nullify in a guarded view, for any blocks.
-    quorum_voted_at: Option<Duration>,
 }
 
 pub(crate) struct Pacemaker {
@@ -47,7 +44,6 @@ pub(crate) struct Pacemaker {
     readiness: Readiness,
     turns: PendingTurns,
     skip_list: Box<dyn SkipPolicy>,
-    timeout_limit: TimeoutLimit,
     round_trips: RoundTripMonitor,
     backoff: Backoff,
     /// The processing delay in the latest health query.
@@ -69,7 +65,6 @@ impl Pacemaker {
             readiness: Readiness::new(io.network.validator_count),
             turns: PendingTurns::default(),
             skip_list: Box::new(AgreedList::new(io.network, io.index, timing.skip_views)),
-            timeout_limit: TimeoutLimit::new(io),
             round_trips: RoundTripMonitor::new(io.network.validator_count),
             backoff: Backoff::new(
                 timing.backoff_failure_count,
@@ -292,11 +287,6 @@ impl Pacemaker {
         self.mode.set_combining_start(started_at);
     }
 
-    /// Call on the first message of a peer that was inactive.
-    pub fn record_return(&mut self, io: &Context, peer: ValidatorIndex) {
-        self.timeout_limit.record_return(io, peer);
-    }
-
     /// Returns whether the current view has been open for so long that messages may have been lost.
     pub fn is_view_overdue(&self, io: &Context, has_voted: bool) -> bool {
         (self
@@ -312,7 +302,8 @@ impl Pacemaker {
             return false;
         };
         self.turns.start_deadline((self.view, None), started_at);
-        let timeout_at = started_at + self.scale_delay(io, self.timing.view_timeout, 0);
+        let timeout_at =
+            started_at + self.get_delay_estimate(io) * self.timing.view_timeout.0 / 100;
         self.mode.poll_deadline(io, Timer::ViewTimeout, timeout_at)
     }
 
@@ -336,58 +327,19 @@ impl Pacemaker {
         self.times.rank_entered_at = io.now;
     }
 
-    pub fn poll_rank_timeout(&self, io: &mut Context, rank: u8) -> bool {
-        let timeout = self.timing.rank_timeout;
-        let close_at = self.get_deadline(io, self.times.rank_entered_at, timeout, rank);
-        io.poll_timer(Timer::RankTimeout, close_at)
+    pub fn poll_rank_timeout(&self, io: &mut Context) -> bool {
+        io.poll_timer(
+            Timer::RankTimeout,
+            self.times.rank_entered_at + self.get_delay(io, self.timing.rank_timeout),
+        )
     }
 
-    /// Polls the timeout of a guarded view whose current rank is `rank`.
-    pub fn poll_guard_timeout(&self, io: &mut Context, rank: u8) -> bool {
-        let (timing, rank_count) = (&self.timing, get_rank_count(&io.network));
-        let (final_timeout, last_rank) = (timing.guard_final_timeout, rank_count - 1);
-        let nullify_at = if rank < rank_count {
-            // Bounds the view even if lost messages keep a rank from ending. Beyond its close
-            // timeout, a rank can take the entry skew and one delay. Peers may not have reset
-            // their timeouts, so the local limit does not apply.
-            let rank_timeout = DeltaPercent(timing.rank_timeout.0 + 2 * ROUND_TRIP.0);
-            let total: Duration = (0..rank_count)
-                .map(|rank| self.scale_delay(io, rank_timeout, rank))
-                .sum();
-            let latest_start = self.times.entered_at + io.get_delay(timing.guard_start_delay);
-            latest_start + total + self.scale_delay(io, final_timeout, last_rank)
-        } else {
-            self.get_deadline(io, self.times.rank_entered_at, final_timeout, last_rank)
-        };
-        io.poll_timer(Timer::ViewTimeout, nullify_at)
-    }
-
-    /// Call once a quorum has voted in a guarded view.
-    pub fn poll_split_timeout(&mut self, io: &mut Context) -> bool {
-        let voted_at = *self.times.quorum_voted_at.get_or_insert(io.now);
-        let deadline = self.get_deadline(io, voted_at, self.timing.view_timeout, 0);
-        self.mode.poll_deadline(io, Timer::ViewTimeout, deadline)
-    }
-
-    fn scale_delay(&self, io: &Context, timeout: DeltaPercent, rank: u8) -> Duration {
-        io.get_delay(scale_timeout(&io.network, timeout, self.get_age(), rank))
-            .max(self.get_delay_estimate(io) * timeout.0 / 100)
-    }
-
-    /// Returns when the scaled and limited `timeout` of `rank` ends, if it runs from `started_at`.
-    fn get_deadline(
-        &self,
-        io: &Context,
-        started_at: Duration,
-        timeout: DeltaPercent,
-        rank: u8,
-    ) -> Duration {
-        let limit = self.timeout_limit.get_limit(io, timeout, started_at);
-        started_at
-            + self
-                .scale_delay(io, timeout, rank)
-                .min(limit)
-                .max(self.get_delay_estimate(io) * timeout.0 / 100)
+    /// Polls the timeout of a guarded view whose last rank has ended.
+    pub fn poll_guard_timeout(&self, io: &mut Context) -> bool {
+        io.poll_timer(
+            Timer::ViewTimeout,
+            self.times.rank_entered_at + self.get_delay(io, self.timing.guard_final_timeout),
+        )
     }
 }
 

@@ -10,9 +10,6 @@ use crate::io::DeltaPercent;
 /// A view is guarded from this age, which is its distance to the highest finalized view. It is the
 /// last view of the five-view promise. An ordinary view is quicker, whether it succeeds or fails.
 pub const GUARD_AGE: u64 = 5;
-/// Timeouts grow to cover real delays of this length however small Δ is, because only a block can
-/// correct a wrong Δ.
-const MIN_COVERED_DELAY_MS: u64 = 1600;
 
 /// The timings of consensus and of the lanes' flushes.
 ///
@@ -89,17 +86,6 @@ impl Timing {
             Some(_) => self.rank_timeout.0.saturating_add(300),
         })
     }
-}
-
-/// Doubles a guarded view's `timeout` for each view of `age` above [`GUARD_AGE`] and for every third
-/// rank from 6 on, up to four times, so that blocks still finalize when real delays exceed Δ.
-/// Further views double it until it covers `MIN_COVERED_DELAY_MS`.
-pub fn scale_timeout(network: &Network, timeout: DeltaPercent, age: u64, rank: u8) -> DeltaPercent {
-    let view_count = age.saturating_sub(GUARD_AGE);
-    let doubling_count = view_count + u64::from(rank / 3).saturating_sub(1);
-    let max_factor = MIN_COVERED_DELAY_MS / network.parameters.delay_bound_ms;
-    let factor = (1 << doubling_count.min(4)).max(max_factor.min(1 << view_count.min(16)));
-    DeltaPercent(timeout.0.saturating_mul(factor as u32))
 }
 
 /// Returns the number of members in a guarded view's committee. The five-view promise fails only if
