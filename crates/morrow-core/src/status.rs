@@ -167,7 +167,7 @@ pub struct Status {
     pub is_guarded: bool,
     /// How often the validator expects a block.
     pub mode: Mode,
-    /// What timeouts add because this machine is short of CPU time.
+    /// What the delay estimate adds to the view timeout.
     pub backoff_ms: u64,
     /// What replaces the delay bound in the timeouts of views. It is at least that bound.
     pub delay_estimate_ms: u64,

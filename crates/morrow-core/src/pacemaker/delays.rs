@@ -40,9 +40,6 @@ pub const ACCUSATION_SPREAD: DeltaPercent = DeltaPercent(ACCUSATION_GAP.0 + 300)
 /// A validator is overloaded if checking a quorum of votes takes it longer than this on average. It
 /// then does not ask for the short block interval, which would add work.
 pub const OVERLOADED_JOB_TIME: DeltaPercent = DeltaPercent(33);
-/// The limit on the backoff, which a validator adds to its timeouts while its checks of votes are
-/// slow.
-pub const MAX_BACKOFF: DeltaPercent = DeltaPercent(2000);
 /// The longest time for which one late block shortens the interval.
 pub const MAX_SHORT_INTERVAL_DURATION: Duration = Duration::from_secs(300);
 

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::delays::{MAX_BACKOFF, MAX_SHORT_INTERVAL_DURATION, OVERLOADED_JOB_TIME};
+use super::delays::{MAX_SHORT_INTERVAL_DURATION, OVERLOADED_JOB_TIME};
 use super::flow::{MAX_STORAGE_DELAY, SHORT_INTERVAL_BYTE_RATE};
 use super::ticks::Ticks;
 use super::timing::Timing;
-use crate::io::{Context, DeltaPercent, Timer};
+use crate::io::{Context, DeltaPercent};
 
 /// A job counts as at most this long, because a pause of the process must not count as a lasting
-/// overload. Jobs of this length already cause the highest backoff.
+/// overload.
 const MAX_JOB_SAMPLE: DeltaPercent = DeltaPercent(400);
 
 /// How often a validator expects a block.
@@ -43,10 +43,8 @@ pub(super) struct ModeSelector {
     /// A moving average of the time from a block's finality to its durability.
     storage_delay: Duration,
     /// Whether quorums wait for a peer's certificate. Where validators share a CPU, that wait is what
-    /// ends the overload. So it outlasts the mode, until it fails or the jobs need no backoff.
+    /// ends the overload. So it outlasts the mode, until it fails or a job takes under Δ / 8.
     defers_combining: bool,
-    /// When the oldest running share job started.
-    combining_since: Option<Duration>,
 }
 
 impl ModeSelector {
@@ -58,7 +56,6 @@ impl ModeSelector {
             share_job_time: Duration::ZERO,
             storage_delay: Duration::ZERO,
             defers_combining: false,
-            combining_since: None,
         }
     }
 
@@ -93,15 +90,6 @@ impl ModeSelector {
         }
     }
 
-    /// Returns what timeouts and deadlines add while this machine is short of CPU time. The work
-    /// per round is bounded, so peers cannot raise it: it is zero while a job takes under Δ / 8.
-    pub fn get_backoff(&self, io: &Context) -> Duration {
-        (self.share_job_time * 8)
-            .saturating_sub(io.get_delay(DeltaPercent(100)))
-            .max(self.get_combining_delay(io) * 2)
-            .min(io.get_delay(MAX_BACKOFF))
-    }
-
     /// Returns how long a quorum of votes waits for a peer's certificate.
     pub fn get_combining_delay(&self, io: &Context) -> Duration {
         if !self.defers_combining {
@@ -124,17 +112,6 @@ impl ModeSelector {
     /// Transfers that a handover has queued again may miss the next tick, and then wait for a short one.
     pub fn record_handover(&mut self, io: &Context) {
         self.short_interval_until = io.now + io.get_block_interval() * 2;
-    }
-
-    pub fn set_combining_start(&mut self, started_at: Option<Duration>) {
-        self.combining_since = started_at;
-    }
-
-    /// Like `Context::poll_timer`, but adds the backoff, and also waits for the check of any quorum that
-    /// arrived in time. A proposer is then not held responsible for this machine's slow CPU.
-    pub fn poll_deadline(&self, io: &mut Context, timer: Timer, deadline: Duration) -> bool {
-        let deadline = deadline.saturating_add(self.get_backoff(io));
-        io.poll_timer(timer, deadline) && self.combining_since.is_none_or(|time| time > deadline)
     }
 
     /// Returns how long after a tick the leader may wait for batches.
@@ -176,7 +153,7 @@ impl ModeSelector {
     /// Call when a block is durable that holds a batch which was expected from `expected_at` on.
     pub fn record_block(&mut self, io: &Context, expected_at: Duration) {
         let (timing, tick) = (&self.timing, self.ticks.get_next_tick(expected_at));
-        let late_at = tick + io.get_delay(timing.late_block_delay) + self.get_backoff(io);
+        let late_at = tick + io.get_delay(timing.late_block_delay);
         let duration = io.now.saturating_sub(late_at) * timing.short_interval_factor;
         let until = io.now + duration.min(MAX_SHORT_INTERVAL_DURATION);
         self.short_interval_until = self.short_interval_until.max(until);

@@ -34,6 +34,27 @@ struct ViewTimes {
     rank_entered_at: Duration,
 }
 
+/// What decides when every timeout and deadline of a turn ends.
+struct Timeouts {
+    delay_estimate: Duration,
+    combining_since: Option<Duration>,
+}
+
+impl Timeouts {
+    /// Returns whether `timeout` has passed since `started_at`, and otherwise sets `timer`. A quorum
+    /// that arrived in time is checked first, so this machine's slow CPU fails no proposer.
+    fn poll_timeout(
+        &self,
+        io: &mut Context,
+        timer: Timer,
+        started_at: Duration,
+        timeout: DeltaPercent,
+    ) -> bool {
+        let deadline = started_at + timeout.to_duration(self.delay_estimate);
+        io.poll_timer(timer, deadline) && self.combining_since.is_none_or(|time| time > deadline)
+    }
+}
+
 pub(crate) struct Pacemaker {
     timing: Timing,
     view: View,
@@ -50,6 +71,8 @@ pub(crate) struct Pacemaker {
     claimed_delay: Duration,
     /// Whether a turn has failed since that query.
     has_new_failure: bool,
+    /// Since when the oldest quorum of votes has waited for its check.
+    combining_since: Option<Duration>,
 }
 
 /// Views, and when their blocks are due.
@@ -72,6 +95,7 @@ impl Pacemaker {
             ),
             claimed_delay: Duration::ZERO,
             has_new_failure: false,
+            combining_since: None,
         }
     }
 
@@ -145,7 +169,7 @@ impl Pacemaker {
     pub fn update_readiness(&mut self, io: &mut Context) {
         let view = self.view;
         // A punctual proposal arrives first, and the vote for it saves n^2 messages.
-        let wait = self.mode.get_batch_wait(io) + self.mode.get_backoff(io);
+        let wait = self.mode.get_batch_wait(io);
         let is_due =
             (self.get_due_tick()).is_some_and(|tick| io.poll_timer(Timer::Ready, tick + wait));
         // The echo makes a quorum of `Ready` at one honest validator reach all of them.
@@ -276,15 +300,18 @@ impl Pacemaker {
 impl Pacemaker {
     /// Returns `delay` with the delay estimate in place of Δ.
     pub fn get_delay(&self, io: &Context, delay: DeltaPercent) -> Duration {
-        self.get_delay_estimate(io) * delay.0 / 100 + self.get_backoff(io)
-    }
-
-    pub fn get_backoff(&self, io: &Context) -> Duration {
-        self.mode.get_backoff(io)
+        delay.to_duration(self.get_delay_estimate(io))
     }
 
     pub fn set_combining_start(&mut self, started_at: Option<Duration>) {
-        self.mode.set_combining_start(started_at);
+        self.combining_since = started_at;
+    }
+
+    fn get_timeouts(&self, io: &Context) -> Timeouts {
+        Timeouts {
+            delay_estimate: self.get_delay_estimate(io),
+            combining_since: self.combining_since,
+        }
     }
 
     /// Returns whether the current view has been open for so long that messages may have been lost.
@@ -302,9 +329,12 @@ impl Pacemaker {
             return false;
         };
         self.turns.start_deadline((self.view, None), started_at);
-        let timeout_at =
-            started_at + self.get_delay_estimate(io) * self.timing.view_timeout.0 / 100;
-        self.mode.poll_deadline(io, Timer::ViewTimeout, timeout_at)
+        self.get_timeouts(io).poll_timeout(
+            io,
+            Timer::ViewTimeout,
+            started_at,
+            self.timing.view_timeout,
+        )
     }
 
     /// Call when the current view is guarded. It then starts without the exchange of `Ready`.
@@ -328,18 +358,16 @@ impl Pacemaker {
     }
 
     pub fn poll_rank_timeout(&self, io: &mut Context) -> bool {
-        io.poll_timer(
-            Timer::RankTimeout,
-            self.times.rank_entered_at + self.get_delay(io, self.timing.rank_timeout),
-        )
+        let (started_at, timeout) = (self.times.rank_entered_at, self.timing.rank_timeout);
+        self.get_timeouts(io)
+            .poll_timeout(io, Timer::RankTimeout, started_at, timeout)
     }
 
     /// Polls the timeout of a guarded view whose last rank has ended.
     pub fn poll_guard_timeout(&self, io: &mut Context) -> bool {
-        io.poll_timer(
-            Timer::ViewTimeout,
-            self.times.rank_entered_at + self.get_delay(io, self.timing.guard_final_timeout),
-        )
+        let (started_at, timeout) = (self.times.rank_entered_at, self.timing.guard_final_timeout);
+        self.get_timeouts(io)
+            .poll_timeout(io, Timer::ViewTimeout, started_at, timeout)
     }
 }
 
@@ -380,13 +408,12 @@ impl Pacemaker {
 
     /// Passes the outcomes of turns to the backoff and to the skip list.
     pub fn judge_turns(&mut self, io: &mut Context) {
-        let estimate = self.get_delay_estimate(io);
+        let timeouts = self.get_timeouts(io);
         let outcomes = self
             .turns
             .take_outcomes(self.finalized_view, |rank, started_at| {
-                let deadline = started_at + estimate * self.timing.get_turn_deadline(rank).0 / 100;
-                self.mode
-                    .poll_deadline(io, Timer::ProposerDeadline, deadline)
+                let timeout = self.timing.get_turn_deadline(rank);
+                timeouts.poll_timeout(io, Timer::ProposerDeadline, started_at, timeout)
             });
         for outcome in outcomes {
             let measured = MeasuredDelays {

@@ -71,6 +71,7 @@ impl Validator {
             lane_budget_bytes_per_second: budgets.get_rate(peer),
             lane_usage_bytes_per_second: budgets.get_usage(peer),
         });
+        let view_timeout = self.pacemaker.get_timing().view_timeout;
         let change = &self.configuration.change;
         let mut peers = vec![PeerStatus::default(); change.next_member_id.as_usize()];
         for (member, status) in change.members.iter().zip(peer_statuses) {
@@ -88,7 +89,8 @@ impl Validator {
             leader: Some(change.get_member_id(self.consensus.get_leader())),
             is_guarded: self.consensus.is_guarded(),
             mode: self.pacemaker.get_mode(io),
-            backoff_ms: self.pacemaker.get_backoff(io).as_millis() as u64,
+            backoff_ms: (self.pacemaker.get_delay(io, view_timeout) - io.get_delay(view_timeout))
+                .as_millis() as u64,
             delay_estimate_ms: self.pacemaker.get_delay_estimate(io).as_millis() as u64,
             quorum_round_trip_ms: (self.pacemaker.get_quorum_round_trip(io))
                 .map(|time| time.as_millis() as u64),
