@@ -45,8 +45,10 @@ impl Membership {
         member.map_or(change.has_departures(), |id| change.has_departed(id))
     }
 
-    /// Returns the age up to which a block or a vote is recent.
-    pub fn get_max_recent_age(&self) -> Duration {
-        morrow_service::health::get_max_recent_age(self.configuration.change.parameters)
+    /// Returns the age up to which a block or a vote is recent, if messages take `delay_estimate_ms`.
+    pub fn get_max_recent_age(&self, delay_estimate_ms: u64) -> Duration {
+        let mut parameters = self.configuration.change.parameters;
+        parameters.delay_bound_ms = parameters.delay_bound_ms.max(delay_estimate_ms);
+        morrow_service::health::get_max_recent_age(parameters)
     }
 }

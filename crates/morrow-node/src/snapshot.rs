@@ -57,7 +57,7 @@ impl SnapshotCell {
             finalized_epoch: 0,
             registry,
             quorum: membership.configuration.threshold.get_quorum(),
-            max_recent_age: membership.get_max_recent_age(),
+            max_recent_age: membership.get_max_recent_age(0),
             membership,
         }))))
     }
@@ -76,12 +76,13 @@ impl SnapshotCell {
     ) {
         let mut snapshot = self.0.lock();
         *snapshot = Arc::new(Snapshot {
+            max_recent_age: membership.get_max_recent_age(status.delay_estimate_ms),
             status,
             activity,
             created_at,
             registry: snapshot.registry.clone(),
             quorum: membership.configuration.threshold.get_quorum(),
-            max_recent_age: membership.get_max_recent_age(),
+
             membership,
             ..**snapshot
         });

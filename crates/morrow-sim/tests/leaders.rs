@@ -8,7 +8,14 @@ use morrow_sim::{Scenario, Weakening, run};
 
 #[test]
 fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
-    let mut scenario = generate("exclude-leaders-then-withhold", 1, 16, 30);
+    // The gain depends on which proposers the partitions leave on the lists, and varies widely.
+    let gains = [1, 2, 3].map(measure_gain_from_local_skip_lists);
+    assert!(gains.iter().sum::<f64>() / 3.0 > 15.0, "gains={gains:?}");
+}
+
+/// Returns the percentage points by which local lists raise the hostile share of the blocks.
+fn measure_gain_from_local_skip_lists(seed: u64) -> f64 {
+    let mut scenario = generate("exclude-leaders-then-withhold", seed, 16, 30);
     scenario.duration_seconds = 600;
     let agreed = run_without_violation(&scenario);
     scenario.weaken = Some(Weakening::LocalSkipList);
@@ -25,7 +32,7 @@ fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
     ] {
         assert!(has_failed_check(&local, check), "{check}");
     }
-    assert!(local.hostile_block_percent > agreed.hostile_block_percent + 15.0);
+    local.hostile_block_percent - agreed.hostile_block_percent
 }
 
 #[test]

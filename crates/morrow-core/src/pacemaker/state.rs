@@ -376,12 +376,12 @@ impl Pacemaker {
     /// Starts to judge the turn of `proposer` in the current view, once.
     pub fn open_turn(&mut self, io: &Context, rank: Option<u8>, proposer: ValidatorIndex) {
         let id = (self.view, rank);
-        if self.turns.is_latest(id) {
-            return;
-        }
+
         // A stable network finalizes a block before a view reaches a higher age.
-        let is_accountable = self.get_age() <= GUARD_AGE && !is_connecting(io, proposer);
-        self.turns.open_turn(id, is_accountable.then_some(proposer));
+        let is_stable = self.get_age() <= GUARD_AGE;
+        self.turns.open_turn(id, || {
+            (is_stable && !is_connecting(io, proposer)).then_some(proposer)
+        });
         if rank.is_some() {
             self.turns.start_deadline(id, self.times.rank_entered_at);
         }

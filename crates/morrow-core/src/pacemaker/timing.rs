@@ -70,7 +70,7 @@ impl Default for Timing {
             guard_start_delay: DeltaPercent(200),
             rank_timeout: DeltaPercent(300),
             guard_final_timeout: DeltaPercent(300),
-            round_trip_gain_percent: 75,
+            round_trip_gain_percent: 100,
             backoff_failure_count: 4,
         }
     }

@@ -13,6 +13,7 @@ use super::timing::GUARD_AGE;
 /// Names a turn by its view and, in a guarded view, its rank.
 pub(crate) type TurnId = (View, Option<u8>);
 
+#[derive(Default)]
 struct Turn {
     /// `None` if a failure would say nothing about the proposer.
     proposer: Option<ValidatorIndex>,
@@ -38,22 +39,19 @@ pub(super) struct PendingTurns {
 }
 
 impl PendingTurns {
-    /// Adds a turn without a deadline.
-    pub fn open_turn(&mut self, id: TurnId, proposer: Option<ValidatorIndex>) {
-        self.latest_id = Some(id);
-        self.turns.insert(
-            id,
-            Turn {
-                proposer,
-                started_at: None,
-                has_failed: false,
-            },
-        );
-    }
-
-    /// Returns whether `id` is the latest turn that was opened. It may have its outcome already.
-    pub fn is_latest(&self, id: TurnId) -> bool {
-        self.latest_id == Some(id)
+    /// Adds a turn without a deadline, unless it is the latest one, which may have ended already. While
+    /// the turn has no proposer to accuse, `find_proposer` is asked for one.
+    pub fn open_turn(
+        &mut self,
+        id: TurnId,
+        find_proposer: impl FnOnce() -> Option<ValidatorIndex>,
+    ) {
+        if self.latest_id.replace(id) != Some(id) {
+            self.turns.insert(id, Turn::default());
+        }
+        if let Some(turn) = self.turns.get_mut(&id) {
+            turn.proposer = turn.proposer.or_else(find_proposer);
+        }
     }
 
     /// Starts the deadline of the turn, if it is pending and has none.

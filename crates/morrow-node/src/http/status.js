@@ -150,7 +150,7 @@ function renderFigures(report, validators) {
     [status.is_guarded ? "View (guarded)" : "View", formatNumber(report.view_in_epoch), leader ? `leader: ${leader.name}` : "of the latest block"],
     ["Mode", status.mode, MODE_DESCRIPTIONS[status.mode]],
     ["Skipped proposers", skipped.length, skipped.length > 3 ? "marked in the table" : skipped.join(", ")],
-    ["Timeout backoff", formatDuration(status.backoff_ms)],
+    ["Delay estimate", formatDuration(status.delay_estimate_ms)],
     ["Transfers per second", formatRate(first, last), "whole network"],
     ["Receipt latency p50", formatLatency(first.report, report, 0.5), "this validator's clients"],
     ["Receipt latency p99", formatLatency(first.report, report, 0.99), "this validator's clients"],

@@ -15,6 +15,8 @@ const SATURATION_INGRESS_MBIT_S: u64 = 720;
 const SAMPLING_RATE: usize = 20;
 /// The lengths of the consecutive partitions of `exclude-leaders-then-withhold`.
 const PARTITION_SECONDS: [u64; 9] = [55, 5, 5, 5, 5, 5, 5, 5, 5];
+/// A link of `slow-links` in percent of Δ. The checks and a sync take most of the rest.
+const SLOW_LINK_PERCENT: u64 = 88;
 /// More views than pass during those partitions.
 const EXCLUSION_VIEW_COUNT: u32 = 600;
 
@@ -104,6 +106,33 @@ pub(super) fn generate_hostile_outages(builder: &mut ScheduleBuilder) {
         let fault = draw_outage(&mut builder.random, &builder.scenario);
         builder.scenario.faults.push(fault);
     }
+}
+
+/// The worst network that the protocol allows: each honest validator is nearly Δ from every other,
+/// and the adversary is next to all of them. A timeout that lacks one delay fails only here.
+pub(super) fn generate_slow_links(builder: &mut ScheduleBuilder) {
+    let behaviors = Vec::from_iter(Behavior::ALL.iter().filter(|behavior| behavior.is_timed()));
+    let behavior = *behaviors[builder.random.usize(..behaviors.len())];
+    generate_behavior(builder, behavior);
+    let scenario = &mut builder.scenario;
+    let (sites, round_trip_ms) = (
+        0..scenario.validators,
+        scenario.protocol.delay_bound_ms * 2 * SLOW_LINK_PERCENT / 100,
+    );
+    let create_row = |from| {
+        sites
+            .clone()
+            .map(|to| round_trip_ms * u64::from(from != to))
+            .collect()
+    };
+    scenario.network.round_trip_ms = sites.clone().map(create_row).collect();
+    // Further delays would exceed Δ.
+    scenario.network.delay_spike_ppm = 0;
+    scenario.machine.slow_machine_percent = 0;
+    scenario.machine.disk_stall_interval_ms = 0;
+    scenario.machine.preemption_percent = 0;
+    // With a short term, hostile leaders keep reaching guarded views.
+    scenario.timing.get_or_insert_default().skip_views = 16;
 }
 
 /// Lets the hostile validators, if there are any, saturate their lanes beside their behavior. The

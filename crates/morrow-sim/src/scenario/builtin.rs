@@ -29,7 +29,7 @@ const MAX_STORED_BYTES: u64 = 14_000_000_000;
 
 type Generator = fn(&mut ScheduleBuilder);
 
-const GENERATORS: [(&str, &str, Generator); 17] = [
+const GENERATORS: [(&str, &str, Generator); 18] = [
     ("honest", "no faults", |_| {}),
     ("crashed", "f validators never start", generate_crashed),
     (
@@ -101,6 +101,11 @@ const GENERATORS: [(&str, &str, Generator); 17] = [
         "hostile-outages",
         "f validators run a random behavior during a few restarts and partitions",
         attacks::generate_hostile_outages,
+    ),
+    (
+        "slow-links",
+        "f validators run a random behavior, and the honest ones are almost the delay bound apart",
+        attacks::generate_slow_links,
     ),
     (
         "chaos",
