@@ -34,6 +34,17 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="MorrowNotReady",instance="a"}', value: 1}
+  - name: MorrowLinkRelayed
+    interval: 1m
+    input_series:
+      - {series: 'morrow_relayed_peers{instance="a"}', values: '1x40'}
+      - {series: 'morrow_relayed_peers{instance="b"}', values: '0x4 1 0x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: []}
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="MorrowLinkRelayed",instance="a"}', value: 1}
   - name: MorrowNotVoting
     interval: 1m
     input_series:

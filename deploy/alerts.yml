@@ -35,6 +35,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Two processes use the key of a peer. The status page names it.
+      - alert: MorrowLinkRelayed
+        expr: morrow_relayed_peers > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The link to a peer is broken, and runs through another validator. /status.json names both.
       - alert: MorrowQuorumAtRisk
         expr: morrow_validators_in_service - morrow_quorum < (morrow_validators - morrow_quorum) / 2
         for: 5m

@@ -3,11 +3,12 @@
 import random
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import product
 
 from .processes import Processes
-from .proxy import Proxy, Route
+from .proxy import Direction, Proxy, Route
 from .records import HarnessError
-from .shims import confirm_time, get_sync_trigger, set_clock_offset
+from .shims import confirm_time, get_sync_delay_link, get_sync_trigger, set_clock_offset
 
 
 @contextmanager
@@ -37,6 +38,17 @@ def block_syncs(processes: Processes, victims: list[int], _: random.Random) -> I
     yield
     for index in victims:
         get_sync_trigger(processes, index).unlink()
+
+
+@contextmanager
+def delay_syncs(
+    delay_ms: int, processes: Processes, victims: list[int], _: random.Random
+) -> Iterator[None]:
+    for index in victims:
+        get_sync_delay_link(processes, index).symlink_to(str(delay_ms))
+    yield
+    for index in victims:
+        get_sync_delay_link(processes, index).unlink()
 
 
 @contextmanager
@@ -71,5 +83,34 @@ def blackhole_connections(
 
     processes.proxy.set_blackhole(is_selected)
     forget_routes(processes, is_selected)
+    yield
+    processes.proxy.set_blackhole(lambda _: False)
+
+
+@contextmanager
+def delay_links(
+    delay_ms: int, processes: Processes, victims: list[int], _: random.Random
+) -> Iterator[None]:
+    def get_delay_seconds(route: Route) -> float:
+        is_selected = route.dialer is not None and not set(victims).isdisjoint(route)
+        return delay_ms / 1000 if is_selected else 0
+
+    processes.proxy.set_delays(get_delay_seconds)
+    yield
+    processes.proxy.set_delays(lambda _: 0)
+
+
+@contextmanager
+def partition_partially(
+    is_one_way: bool, processes: Processes, victims: list[int], rng: random.Random
+) -> Iterator[None]:
+    """Splits the validators into two halves, except one victim that still reaches all."""
+    others = processes.network.list_validators(frozenset([rng.choice(victims)]))
+    rng.shuffle(others)
+    pairs = list(product(others[::2], others[1::2]))
+    directions = {Direction(sender, receiver) for sender, receiver in pairs}
+    if not is_one_way:
+        directions |= {Direction(receiver, sender) for sender, receiver in pairs}
+    processes.proxy.silence_directions(directions)
     yield
     processes.proxy.set_blackhole(lambda _: False)

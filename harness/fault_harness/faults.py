@@ -13,9 +13,12 @@ from typing import Literal, NamedTuple
 from .environment_faults import (
     blackhole_connections,
     block_syncs,
+    delay_links,
+    delay_syncs,
     forget_clients,
     forget_peers,
     install_proxy,
+    partition_partially,
     step_clocks,
 )
 from .probe import Probe
@@ -31,6 +34,9 @@ HOUR_SECONDS = 3600
 YEAR_SECONDS = 365 * 24 * HOUR_SECONDS
 # Within the default step budget, so block time follows it.
 SMALL_STEP_SECONDS = 100
+# Within the default delay bound, and three times it.
+SHORT_DELAY_MS = 80
+LONG_DELAY_MS = 300
 
 # Entering the context applies the fault to the given validators, and leaving it undoes the fault.
 Injector = Callable[[Processes, list[int], random.Random], AbstractContextManager[None]]
@@ -125,13 +131,14 @@ def add_interrupted_starts(injector: Injector) -> Injector:
 
 # "tolerated" leaves exactly a quorum, "blocking" one validator fewer, and "supermajority" is n - f.
 Scope = Literal["tolerated", "blocking", "supermajority", "all"]
+# Entered once, before the validators start.
+Setup = Callable[[Processes], AbstractContextManager[None]]
 
 
 class FaultKind(NamedTuple):
     injector: Injector
     scope: Scope
-    # Entered once, before the validators start.
-    setup: Callable[[Processes], AbstractContextManager[None]] | None = None
+    setup: Setup | None = None
     payments: PaymentPromise = "resume"
     # Whether the victims keep working, so that only the other validators count as unavailable.
     are_victims_available: bool = False
@@ -147,6 +154,11 @@ def create_clock_fault(scope: Scope, offset_seconds: int, has_restart: bool) -> 
         are_victims_available=not has_restart,
         clock_offset_seconds=offset_seconds,
     )
+
+
+def create_degradation(injector: Injector, scope: Scope, setup: Setup) -> FaultKind:
+    """Payments continue. If `scope` is "all", so do blocks at the promised pace."""
+    return FaultKind(injector, scope, setup, "continue", are_victims_available=scope == "all")
 
 
 CLOCK_STEPS: dict[str, tuple[Scope, int]] = {
@@ -175,6 +187,19 @@ FAULT_KINDS = {
     "forget-clients": FaultKind(forget_clients, "all", install_proxy, are_victims_available=True),
     "blackhole": FaultKind(blackhole_connections, "tolerated", install_proxy, "continue"),
     "blackhole-quorum": FaultKind(blackhole_connections, "blocking", install_proxy),
+    "slow-sync-all": create_degradation(
+        partial(delay_syncs, SHORT_DELAY_MS), "all", install_disk_shim
+    ),
+    "slow-sync-quorum": create_degradation(
+        partial(delay_syncs, LONG_DELAY_MS), "blocking", install_disk_shim
+    ),
+    "slow-links-quorum": create_degradation(
+        partial(delay_links, LONG_DELAY_MS), "blocking", install_proxy
+    ),
+    "partial-partition": create_degradation(
+        partial(partition_partially, False), "all", install_proxy
+    ),
+    "one-way-loss": create_degradation(partial(partition_partially, True), "all", install_proxy),
     **{f"clock-{name}": create_clock_fault(*step, False) for name, step in CLOCK_STEPS.items()},
     **{f"restart-{name}": create_clock_fault(*step, True) for name, step in CLOCK_STEPS.items()},
 }
@@ -211,7 +236,7 @@ def inject_fault(
     with kind.injector(processes, victims, rng):
         deadline = time.monotonic() + seconds
         if kind.payments == "continue":
-            probe.make_payment(victims if offset_seconds else others)
+            probe.make_payment(victims if offset_seconds or not others else others)
             if offset_seconds:
                 probe.make_payment(victims, offset_seconds)
         time.sleep(max(0, deadline - time.monotonic()))

@@ -1,12 +1,13 @@
-"""A loopback TCP proxy that makes peer and client connections silent without closing them."""
+"""A loopback TCP proxy that delays or silences peer and client connections, and closes none."""
 
 import asyncio
 import json
 import re
+import time
 import tomllib
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from threading import Thread
 from typing import NamedTuple, Self
@@ -14,9 +15,16 @@ from typing import NamedTuple, Self
 from .network import Network
 
 READ_BYTES = 1 << 16
+MAX_DELAYED_READS = 256
 # Each dialer has its own loopback address with the target's port, so the proxy needs no ports.
 CLIENT_HOST = "127.0.2.1"
 PEER_HOST_PREFIX = "127.0.3."
+
+
+class Direction(NamedTuple):
+    # None is a client.
+    sender: int | None
+    receiver: int | None
 
 
 class Route(NamedTuple):
@@ -24,13 +32,16 @@ class Route(NamedTuple):
     dialer: int | None
     target: int
 
+    def list_directions(self) -> list[Direction]:
+        return [Direction(self.dialer, self.target), Direction(self.target, self.dialer)]
+
 
 @dataclass(eq=False)
 class Connection:
     route: Route
     # The event loop holds only a weak reference to a task.
     task: asyncio.Task[None] | None
-    is_silent: bool = False
+    silent_directions: set[Direction] = field(default_factory=set)
 
 
 class Proxy:
@@ -43,6 +54,7 @@ class Proxy:
         self._network = network
         self._connections: set[Connection] = set()
         self._is_blackholed: Callable[[Route], bool] = lambda _: False
+        self._get_delay_seconds: Callable[[Route], float] = lambda _: 0
         self._servers: list[asyncio.Server] = []
         self._runner = asyncio.Runner()
         self._thread = Thread(target=self._runner.get_loop().run_forever)
@@ -77,8 +89,18 @@ class Proxy:
         """Discards all further data of the selected open connections. Returns their number."""
         selected = [item for item in self._connections.copy() if is_selected(item.route)]
         for connection in selected:
-            connection.is_silent = True
+            connection.silent_directions.update(connection.route.list_directions())
         return len(selected)
+
+    def silence_directions(self, directions: set[Direction]) -> None:
+        """Discards the data of `directions`. A new connection fails in both, like its handshake."""
+        self.set_blackhole(lambda route: not directions.isdisjoint(route.list_directions()))
+        for connection in self._connections.copy():
+            connection.silent_directions.update(directions)
+
+    def set_delays(self, get_delay_seconds: Callable[[Route], float]) -> None:
+        """Delays the data of open and new connections, in each direction."""
+        self._get_delay_seconds = get_delay_seconds
 
     def set_blackhole(self, is_selected: Callable[[Route], bool]) -> None:
         """Makes each new selected connection silent from its start."""
@@ -102,26 +124,43 @@ class Proxy:
         # A concurrent fault either finds the connection in the set, or has set the blackhole.
         self._connections.add(connection)
         if self._is_blackholed(route):
-            connection.is_silent = True
+            connection.silent_directions.update(route.list_directions())
+        outbound, inbound = route.list_directions()
         with suppress(OSError, asyncio.CancelledError):
             target_reader, target_writer = await asyncio.open_connection(host, port)
             await asyncio.gather(
-                copy_stream(connection, reader, target_writer),
-                copy_stream(connection, target_reader, writer),
+                self._copy_stream(connection, outbound, reader, target_writer),
+                self._copy_stream(connection, inbound, target_reader, writer),
             )
             target_writer.close()
         writer.close()
         self._connections.remove(connection)
 
+    async def _copy_stream(
+        self,
+        connection: Connection,
+        direction: Direction,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+    ) -> None:
+        """A silent direction is still read, so TCP reports no error. Its end is not passed on."""
+        queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MAX_DELAYED_READS)
 
-async def copy_stream(
-    connection: Connection, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-) -> None:
-    """A silent connection is still read, so TCP reports no error, and its end is not passed on."""
-    with suppress(OSError):
-        while data := await reader.read(READ_BYTES):
-            if not connection.is_silent:
-                writer.write(data)
-                await writer.drain()
-    if not connection.is_silent:
-        writer.close()
+        async def read_data() -> None:
+            with suppress(OSError):
+                while data := await reader.read(READ_BYTES):
+                    due_time = time.monotonic() + self._get_delay_seconds(connection.route)
+                    await queue.put((due_time, data))
+            await queue.put((0, b""))
+
+        read_task = asyncio.create_task(read_data())
+        with suppress(OSError):
+            while (item := await queue.get())[1]:
+                due_time, data = item
+                await asyncio.sleep(due_time - time.monotonic())
+                if direction not in connection.silent_directions:
+                    writer.write(data)
+                    await writer.drain()
+        read_task.cancel()
+        if direction not in connection.silent_directions:
+            writer.close()

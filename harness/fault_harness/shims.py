@@ -1,4 +1,4 @@
-"""Steps a validator's wall clock and blocks its syncs, through preloaded libraries."""
+"""Steps a validator's wall clock and blocks or delays its syncs, through preloaded libraries."""
 
 import subprocess
 import time
@@ -42,7 +42,7 @@ def confirm_time(processes: Processes, validators: list[int], offset_seconds: in
     for index in validators:
         text = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + offset_seconds))
         config = processes.network.get_validator_directory(index) / "config.toml"
-        command = [processes.network.binary, "confirm-time", "--config", config, text]
+        command = [str(processes.network.binary), "confirm-time", "--config", str(config), text]
         subprocess.run(command, env=processes.environments[index], check=True, capture_output=True)
 
 
@@ -55,6 +55,7 @@ def install_disk_shim(processes: Processes) -> Iterator[None]:
             BLOCKED_CALL="sync",
             BLOCKED_PATH=str(directory / "blocked"),
             TRIGGER_PATH=str(directory / "trigger"),
+            SYNC_DELAY_LINK=str(directory / "sync-delay"),
             FILE_PATTERN=str(processes.get_data_directory(index).resolve()),
         )
     yield
@@ -63,3 +64,8 @@ def install_disk_shim(processes: Processes) -> Iterator[None]:
 def get_sync_trigger(processes: Processes, index: int) -> Path:
     """Returns the file whose existence blocks every sync of validator `index`."""
     return Path(processes.environments[index]["TRIGGER_PATH"])
+
+
+def get_sync_delay_link(processes: Processes, index: int) -> Path:
+    """Returns the symbolic link whose target is the sync delay of validator `index`, in ms."""
+    return Path(processes.environments[index]["SYNC_DELAY_LINK"])

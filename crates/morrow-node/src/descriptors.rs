@@ -14,6 +14,9 @@ const DESCRIPTORS_PER_PEER: usize = 4 + MAX_CONCURRENT_ATTEMPTS;
 const LISTENER_COUNT: usize = 3;
 /// Above the 598 connections that the peers of the largest network open at once.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
+const MAX_TUNNELS: usize = 512;
+/// Two sockets as a relay, and one for an own request.
+const DESCRIPTORS_PER_TUNNEL: usize = 3;
 const MIN_CLIENT_CONNECTIONS: usize = 32;
 /// Half of these are guaranteed, and a gateway holds two connections.
 const DESCRIPTORS_PER_CLIENT: usize = 4;
@@ -46,12 +49,23 @@ pub fn get_max_client_connections(validator_count: usize) -> usize {
     count_client_connections(get_descriptor_limit(), validator_count)
 }
 
+/// Returns how many tunnels this validator relays at most, and how many it requests at once.
+pub fn get_max_tunnels() -> usize {
+    count_tunnels(get_descriptor_limit())
+}
+
+fn count_tunnels(limit: usize) -> usize {
+    (limit / 64).min(MAX_TUNNELS)
+}
+
 fn count_pending_connections(limit: usize) -> usize {
-    (limit / 8).min(MAX_PENDING_CONNECTIONS)
+    (limit / 8 - count_tunnels(limit)).min(MAX_PENDING_CONNECTIONS)
 }
 
 fn count_client_connections(limit: usize, validator_count: usize) -> usize {
-    let reserved_count = FIXED_DESCRIPTORS + DESCRIPTORS_PER_PEER * (validator_count - 1);
+    let reserved_count = FIXED_DESCRIPTORS
+        + DESCRIPTORS_PER_PEER * (validator_count - 1)
+        + DESCRIPTORS_PER_TUNNEL * count_tunnels(limit);
     limit.saturating_sub(reserved_count + LISTENER_COUNT * count_pending_connections(limit))
 }
 

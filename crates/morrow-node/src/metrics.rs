@@ -66,6 +66,9 @@ define_metrics! {
     peer_polls: IntCounterVec = create_counters("morrow_peer_polls_total", "Polls of the peer connections.", &["channel"]);
     peer_writes: IntCounterVec = create_counters("morrow_peer_writes_total", "Writes to peer connections.", &["channel"]);
     peer_copies: IntCounterVec = create_counters("morrow_peer_copies_total", "Control messages that were sent twice because of packet loss, and received copies that overtook their originals.", &["result"]);
+    tunnel_requests: IntCounter = create_counter("morrow_tunnel_requests_total", "Attempts to reach a peer through a relay.");
+    relayed_tunnels: IntGauge = create_gauge("morrow_relayed_tunnels", "Connections between other validators that run through this one.");
+    relayed_bytes: IntCounter = create_counter("morrow_relayed_bytes_total", "Bytes that this validator has relayed for others.");
     handshake_failures: IntCounterVec = create_counters("morrow_handshake_failures_total", "Inbound connections closed before authentication.", &["listener"]);
     pending_handshakes: IntGaugeVec = create_gauges("morrow_pending_handshakes", "Inbound connections that are not yet authenticated.", &["listener"]);
     client_connections: IntGauge = create_gauge("morrow_client_connections", "Open gRPC connections.");
@@ -87,6 +90,14 @@ impl Metrics {
         ListenerMetrics {
             pending: self.pending_handshakes.with_label_values(&[listener]),
             failures: self.handshake_failures.with_label_values(&[listener]),
+        }
+    }
+
+    pub fn get_relay_metrics(&self) -> RelayMetrics {
+        RelayMetrics {
+            requests: self.tunnel_requests.clone(),
+            tunnels: self.relayed_tunnels.clone(),
+            bytes: self.relayed_bytes.clone(),
         }
     }
 
@@ -114,6 +125,13 @@ impl Metrics {
 pub struct ListenerMetrics {
     pub pending: IntGauge,
     pub failures: IntCounter,
+}
+
+/// The metrics of tunnels, as their requester and as their relay.
+pub struct RelayMetrics {
+    pub requests: IntCounter,
+    pub tunnels: IntGauge,
+    pub bytes: IntCounter,
 }
 
 /// The metrics of one channel.

@@ -31,7 +31,8 @@ use crate::http::{Reporter, spawn_http};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::peer::{
-    Connector, Handshaker, Mesh, MeshHandle, PeerAddresses, Registry, Wakeup, spawn_bulk_thread,
+    Connector, ConnectorSetup, Handshaker, Mesh, MeshHandle, PeerAddresses, Registry, Wakeup,
+    spawn_bulk_thread,
 };
 use crate::reload::Reloader;
 use crate::snapshot::SnapshotCell;
@@ -317,14 +318,18 @@ impl Starter<'_> {
         handshaker: Handshaker,
     ) -> PeerAddresses {
         let roster = self.setup.keyring.roster.clone();
-        let connector = Connector {
+        let setup = ConnectorSetup {
             handshaker,
             registry,
             meshes,
             get_delay_bound: Box::new(move || roster.get_delay_bound()),
         };
-        let metrics = self.metrics.get_listener_metrics("peer");
-        connector.spawn(listener, &self.setup.config.peer.addresses, metrics)
+        Connector::spawn(
+            setup,
+            listener,
+            &self.setup.config.peer.addresses,
+            &self.metrics,
+        )
     }
 
     fn spawn_http(

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use morrow_core::{Sender, Status};
+use morrow_types::{MemberId, ValidatorIndex, ValidatorSet};
 
 use crate::activity::Activity;
 use crate::lock::Mutex;
@@ -69,12 +70,13 @@ impl SnapshotCell {
     /// `created_at` is the time for which `status` was built. A pause may have followed it.
     pub fn publish(
         &self,
-        status: Status,
+        mut status: Status,
         activity: Activity,
         membership: Arc<Membership>,
         created_at: Instant,
     ) {
         let mut snapshot = self.0.lock();
+        remove_relayed_voters(&mut status, &snapshot.registry);
         *snapshot = Arc::new(Snapshot {
             max_recent_age: membership.get_max_recent_age(status.delay_estimate_ms),
             status,
@@ -101,5 +103,27 @@ impl SnapshotCell {
 
     pub fn set_read_stalled(&self, is_stalled: bool) {
         Arc::make_mut(&mut self.0.lock()).is_read_stalled = is_stalled;
+    }
+}
+
+/// Leaves only direct links in each claim of timely voters. A relayed link ends when its relay stops,
+/// so it must not make that stop look safe.
+fn remove_relayed_voters(status: &mut Status, registry: &Registry) {
+    let members = &status.members;
+    for &member in members {
+        let neighbors = registry.get_links(member).get_neighbors();
+        let is_direct = |voter: &MemberId| {
+            *voter == member
+                || neighbors.contains(voter.to_address())
+                || (member == status.index && registry.is_neighbor(*voter))
+        };
+        let Some(claim) = &mut status.peers[member.as_usize()].claim else {
+            continue;
+        };
+        let is_kept = |index: &ValidatorIndex| members.get(index.as_usize()).is_some_and(is_direct);
+        let voters = ValidatorSet::from_iter(claim.timely_voters.iter().filter(is_kept));
+        if voters != claim.timely_voters {
+            Arc::make_mut(claim).timely_voters = voters;
+        }
     }
 }

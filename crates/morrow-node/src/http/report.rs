@@ -60,6 +60,7 @@ impl Reporter {
                     "id": member.id,
                     "name": member.name,
                     "is_connected": self.registry.is_connected(index),
+                    "relay": self.registry.get_relay(index),
                     "is_in_service": snapshot.is_in_service(index),
                     "has_twin": self.registry.has_duplicate_instance(index),
                 })
@@ -179,6 +180,7 @@ impl Reporter {
             ("window_keys", "Keys in the duplicate window.", status.window_key_count as f64),
             ("offenders", "Validators with at least one offense.", status.offenders.len() as f64),
             ("connected_peers", "Peers with both connections open.", snapshot.count_connected_peers() as f64),
+            ("relayed_peers", "Peers that are connected through a third validator.", status.members.iter().filter_map(|peer| self.registry.get_relay(*peer)).count() as f64),
             ("validators", "The number of validators.", status.members.len() as f64),
             ("quorum", "The number of votes in a certificate.", snapshot.quorum as f64),
             ("epoch", "The current epoch.", status.epoch as f64),

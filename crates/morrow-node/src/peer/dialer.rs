@@ -12,14 +12,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use morrow_service::sockets::select_congestion_control;
 use morrow_types::MemberId;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsStream;
 
 use super::Handshaker;
+use super::addresses::open_socket;
+use super::handshake::Purpose;
 use super::liveness::scale_timeout;
+use super::path::Route;
 use super::resolver::Resolver;
 use crate::listener::HANDSHAKE_TIMEOUT;
 
@@ -156,13 +158,15 @@ impl<'a> Dialer<'a> {
             is_accepted: is_accepted.clone(),
             result: Box::pin(async move {
                 let limit = scale_timeout(CONNECT_TIMEOUT, delay_bound);
-                let socket = (timeout(limit, TcpStream::connect(address)).await.ok())
+                let socket = (timeout(limit, open_socket(address)).await.ok())
                     .with_context(|| format!("no answer within {limit:?}"))??;
-                socket.set_nodelay(true)?;
-                select_congestion_control(&socket);
                 is_accepted.store(true, Ordering::Relaxed);
                 let limit = scale_timeout(HANDSHAKE_TIMEOUT, delay_bound);
-                let result = timeout(limit, handshaker.authenticate_peer(socket, peer)).await;
+                let result = timeout(
+                    limit,
+                    handshaker.authenticate_peer(socket, peer, Purpose::Link(Route::Direct)),
+                )
+                .await;
                 result.context("the handshake timed out")?
             }),
         });

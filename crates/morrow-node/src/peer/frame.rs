@@ -1,13 +1,17 @@
 //! Frames: a little-endian `u32` length, then one message. An empty frame is a heartbeat.
 //! If the highest bit of the length is set, the frame holds copies of control messages instead.
+//! If the next bit is set, it holds a [`Signal`].
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use morrow_types::Envelope;
+use morrow_types::{Envelope, encode};
+
+use super::path::Signal;
 
 pub const HEADER_BYTES: usize = 4;
 pub static HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
 const COPIES_FLAG: u32 = 1 << 31;
+const SIGNAL_FLAG: u32 = 1 << 30;
 
 /// The payload of a frame.
 #[derive(Debug, PartialEq, Eq)]
@@ -15,13 +19,15 @@ pub enum Frame<'a> {
     Heartbeat,
     Message(&'a [u8]),
     Copies(&'a [u8]),
+    Signal(&'a [u8]),
 }
 
 impl<'a> Frame<'a> {
     fn from_bytes(frame: &'a [u8]) -> Self {
         match read_header(frame) {
             0 => Self::Heartbeat,
-            1..COPIES_FLAG => Self::Message(&frame[HEADER_BYTES..]),
+            1..SIGNAL_FLAG => Self::Message(&frame[HEADER_BYTES..]),
+            SIGNAL_FLAG..COPIES_FLAG => Self::Signal(&frame[HEADER_BYTES..]),
             COPIES_FLAG.. => Self::Copies(&frame[HEADER_BYTES..]),
         }
     }
@@ -50,13 +56,20 @@ pub fn encode_frame(message: &Envelope) -> Bytes {
 
 /// Returns the frame of a message that is already encoded.
 pub fn wrap_payload(payload: &[u8]) -> Bytes {
-    let header = (payload.len() as u32).to_le_bytes();
-    [&header, payload].concat().into()
+    add_header(0, payload)
 }
 
 pub fn encode_copies_frame(copies: &[u8]) -> Bytes {
-    let header = (COPIES_FLAG | copies.len() as u32).to_le_bytes();
-    [&header, copies].concat().into()
+    add_header(COPIES_FLAG, copies)
+}
+
+pub fn encode_signal_frame(signal: &Signal) -> Bytes {
+    add_header(SIGNAL_FLAG, &encode(signal))
+}
+
+fn add_header(flags: u32, payload: &[u8]) -> Bytes {
+    let header = (flags | payload.len() as u32).to_le_bytes();
+    [&header, payload].concat().into()
 }
 
 /// Splits a byte stream into frames. It buffers only a frame that spans several inputs.
@@ -102,7 +115,10 @@ impl FrameDecoder {
 
     /// Returns the size of the frame that starts with `prefix`, or of a header if it is shorter.
     fn get_frame_bytes(&self, prefix: &[u8]) -> Result<usize, FrameTooLong> {
-        let (length, limit) = ((read_header(prefix) & !COPIES_FLAG) as usize, self.limit);
+        let (length, limit) = (
+            (read_header(prefix) & !(COPIES_FLAG | SIGNAL_FLAG)) as usize,
+            self.limit,
+        );
         if length > limit {
             return Err(FrameTooLong { length, limit });
         }

@@ -1,6 +1,7 @@
 //! Authenticates a connection, and checks that both ends run the same network and wire format.
 
 mod departure;
+mod purpose;
 mod upgrade;
 
 use std::ops::RangeInclusive;
@@ -16,7 +17,9 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use self::departure::DepartureNotices;
+pub use self::purpose::Purpose;
 use self::upgrade::UpgradeNotices;
+use super::path::Route;
 use super::roster::{Admission, PeerRoster};
 use super::tls::{IdentityHint, create_configs, decode_identity};
 use crate::Setup;
@@ -51,10 +54,22 @@ pub struct Connection {
     pub admission: Admission,
     pub peer: MemberId,
     pub channel: Channel,
+    pub route: Route,
     /// Random for each start of the peer's process.
     pub incarnation: u64,
     /// Whether the validator with the lower index dialed.
     pub is_preferred: bool,
+}
+
+/// An authenticated connection on which a request for a tunnel follows.
+pub struct TunnelRequester {
+    pub stream: TlsStream<TcpStream>,
+    pub admission: Admission,
+}
+
+pub enum Inbound {
+    Link(Connection),
+    Tunnel(TunnelRequester),
 }
 
 pub struct Handshaker {
@@ -103,6 +118,7 @@ impl Handshaker {
         &self,
         socket: TcpStream,
         peer: MemberId,
+        purpose: Purpose,
     ) -> Result<TlsStream<TcpStream>> {
         let name = socket.peer_addr()?.ip().into();
         let (mut config, _) = create_configs(
@@ -112,6 +128,7 @@ impl Handshaker {
         if let Some(member) = self.roster.get_configuration().change.find_member(peer) {
             IdentityHint::Listener.insert_key(&mut config, member.identity);
         }
+        purpose.insert_entry(&mut config);
         let result = TlsConnector::from(Arc::new(config))
             .connect(name, socket)
             .await;
@@ -127,6 +144,7 @@ impl Handshaker {
         mut stream: TlsStream<TcpStream>,
         peer: MemberId,
         channel: Channel,
+        route: Route,
     ) -> Result<Connection> {
         let (actual, admission) = self.identify_peer(&stream)?;
         ensure!(
@@ -139,7 +157,10 @@ impl Handshaker {
             read_hello(&mut stream).await
         };
         let result = exchange.await;
-        self.roster.record_dial(peer, result.is_ok());
+        // A relay can close the connection, which is no refusal by the peer.
+        if route == Route::Direct || result.is_ok() {
+            self.roster.record_dial(peer, result.is_ok());
+        }
         let hello = result?;
         self.exchange_upgrade_notice(&mut stream, admission.sender, &hello)
             .await;
@@ -150,12 +171,13 @@ impl Handshaker {
             peer,
             channel,
             incarnation: hello.incarnation,
+            route,
             is_preferred: self.index < peer,
         })
     }
 
     /// Completes the listener's side.
-    pub async fn accept(&self, socket: TcpStream) -> Result<Connection> {
+    pub async fn accept(&self, socket: TcpStream) -> Result<Inbound> {
         let result = LazyConfigAcceptor::new(Default::default(), socket).await;
         let start = result.map_err(describe_tls_error)?;
         let departed = IdentityHint::Departed.find_key(&start.client_hello());
@@ -164,6 +186,7 @@ impl Handshaker {
             bail!("the peer has left the network, and was sent the handover that removed it");
         }
         let expected = IdentityHint::Listener.find_key(&start.client_hello());
+        let purpose = Purpose::from_hello(&start.client_hello());
         let (_, config) = create_configs(
             &self.roster.choose_listener_identity(expected),
             &self.roster.list_identities(),
@@ -171,6 +194,9 @@ impl Handshaker {
         let result = start.into_stream(Arc::new(config)).await;
         let mut stream = result.map_err(describe_tls_error)?.into();
         let (peer, admission) = self.identify_peer(&stream)?;
+        let Purpose::Link(route) = purpose else {
+            return Ok(Inbound::Tunnel(TunnelRequester { stream, admission }));
+        };
         let hello = read_hello(&mut stream).await?;
         let channel = if hello.is_bulk {
             Channel::Bulk
@@ -182,14 +208,15 @@ impl Handshaker {
         self.exchange_upgrade_notice(&mut stream, admission.sender, &hello)
             .await;
         self.check_hello(&hello)?;
-        Ok(Connection {
+        Ok(Inbound::Link(Connection {
             stream,
             admission,
             peer,
             channel,
+            route,
             incarnation: hello.incarnation,
             is_preferred: peer < self.index,
-        })
+        }))
     }
 
     fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<(MemberId, Admission)> {

@@ -29,6 +29,7 @@ pub fn scale_timeout(timeout: Duration, delay_bound: Duration) -> Duration {
 pub struct LivenessLimits {
     idle_interval: Duration,
     reply_timeout: Duration,
+    pub delay_bound: Duration,
 }
 
 impl LivenessLimits {
@@ -39,6 +40,7 @@ impl LivenessLimits {
                 Channel::Bulk => BULK_IDLE_INTERVAL,
             },
             reply_timeout: scale_timeout(REPLY_TIMEOUT, delay_bound),
+            delay_bound,
         }
     }
 }
@@ -83,6 +85,11 @@ impl Liveness {
         if is_data {
             self.awaits_reply_since.get_or_insert(now);
         }
+    }
+
+    /// Returns when the oldest data was queued after which nothing was read.
+    pub fn get_silence_start(&self) -> Option<Instant> {
+        self.awaits_reply_since
     }
 
     pub fn get_state(&self, now: Instant, limits: LivenessLimits) -> LinkState {

@@ -36,7 +36,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
     let [(_control, control_handle), (_bulk, bulk_handle)] =
         CHANNELS.map(|c| Mesh::new(c, &network, metrics.get_traffic_metrics(c)).unwrap());
     let registry = Arc::new(Registry::new(VALIDATOR_COUNT));
-    let connector = Connector {
+    let setup = super::ConnectorSetup {
         handshaker: create_handshaker(MemberId(0)),
         registry: registry.clone(),
         meshes: [control_handle, bulk_handle],
@@ -45,7 +45,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
     let listener =
         morrow_service::sockets::bind_listener("peer.listen", ([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap();
-    connector.spawn(listener, &[], metrics.get_listener_metrics("peer"));
+    Connector::spawn(setup, listener, &[], &metrics);
 
     let connect = async || TcpStream::connect(address).await.unwrap();
     let _idle_sockets = join_all((0..IDLE_COUNT).map(|_| connect())).await;

@@ -2,8 +2,10 @@
 //!
 //! The [`Connector`] dials, accepts and authenticates on the main thread. It passes each finished
 //! [`Link`](link::Link) to the [`Mesh`] of its channel, which one thread polls. A handshake therefore
-//! never delays a message.
+//! never delays a message. Two validators that cannot reach each other connect through a [`relay`].
 
+mod addresses;
+mod backoff;
 mod bulk;
 mod codec;
 mod connector;
@@ -18,7 +20,9 @@ mod liveness;
 mod mesh;
 #[cfg(test)]
 mod mesh_tests;
+mod path;
 mod registry;
+mod relay;
 mod requests;
 mod resolver;
 mod roster;
@@ -27,8 +31,9 @@ mod tests;
 mod tls;
 mod wakeup;
 
+pub use addresses::PeerAddresses;
 pub use bulk::{BulkReceiver, spawn_bulk_thread};
-pub use connector::{Connector, PeerAddresses};
+pub use connector::{Connector, ConnectorSetup};
 pub use dialer::MAX_CONCURRENT_ATTEMPTS;
 pub use handle::{Destination, MeshHandle};
 pub use handshake::Handshaker;

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use morrow_core::DUPLICATE_INSTANCE_REPORT_PERIOD;
 use morrow_crypto::PublicKey;
-use morrow_types::{Channel, MemberId};
+use morrow_types::{Channel, MemberId, ValidatorSet};
 use tokio::sync::watch;
+
+use super::path::{PathStatus, Route};
 
 /// Two connections that complete within this time are treated as a simultaneous dial. After it,
 /// a new connection means that the peer has lost the old one.
@@ -18,13 +20,72 @@ struct Entry {
     id: u64,
     created_at: Instant,
     incarnation: u64,
+    route: Route,
     is_preferred: bool,
+    status: PathStatus,
+}
+
+/// The open connections to one peer, by channel.
+#[derive(Clone, Copy, Default)]
+pub struct PeerLinks([Option<Entry>; 2]);
+
+impl PeerLinks {
+    /// Returns `None` if `channel` is closed.
+    pub fn get_route(&self, channel: Channel) -> Option<Route> {
+        Some(self.0[channel as usize]?.route)
+    }
+
+    pub fn get_relay(&self, channel: Channel) -> Option<MemberId> {
+        match self.get_route(channel)? {
+            Route::Direct => None,
+            Route::Relayed(relay) => Some(relay),
+        }
+    }
+
+    /// Returns the round trip of `channel`, if it is open and delayed.
+    pub(super) fn get_delay(&self, channel: Channel) -> Option<Duration> {
+        self.0[channel as usize]?.status.delay
+    }
+
+    pub(super) fn is_direct(&self, channel: Channel) -> bool {
+        self.get_route(channel) == Some(Route::Direct)
+    }
+
+    pub(super) fn are_direct(&self) -> bool {
+        self.is_direct(Channel::Control) && self.is_direct(Channel::Bulk)
+    }
+
+    pub(super) fn has_working_tunnel(&self) -> bool {
+        self.get_relay(Channel::Control).is_some() && self.get_delay(Channel::Control).is_none()
+    }
+
+    /// The bulk channel follows the control channel, whose probes find a bad path sooner.
+    pub(super) fn needs_tunnel(&self, channel: Channel) -> bool {
+        match (channel, self.0) {
+            (Channel::Control, [control, _]) => control.is_none_or(|it| it.status.delay.is_some()),
+            (Channel::Bulk, [None, _]) => false,
+            (Channel::Bulk, [Some(control), bulk]) => bulk.is_none_or(|bulk| {
+                let is_on_abandoned_route = ![Route::Direct, bulk.route].contains(&control.route)
+                    && bulk.created_at < control.created_at;
+                is_on_abandoned_route || bulk.status.delay.is_some()
+            }),
+        }
+    }
+
+    /// Returns the members that the peer claims as its neighbors.
+    pub fn get_neighbors(&self) -> ValidatorSet {
+        self.0[Channel::Control as usize]
+            .map_or_else(ValidatorSet::default, |it| it.status.neighbors)
+    }
+
+    fn is_neighbor(&self) -> bool {
+        self.is_direct(Channel::Control) && self.get_delay(Channel::Control).is_none()
+    }
 }
 
 #[derive(Default)]
 struct PeerState {
-    /// By channel.
-    entries: [Option<Entry>; 2],
+    links: PeerLinks,
     identity: Option<PublicKey>,
     incarnation: Option<u64>,
     previous_incarnation: Option<u64>,
@@ -35,13 +96,17 @@ struct PeerState {
 pub struct Registry {
     peers: Vec<Arc<watch::Sender<PeerState>>>,
     next_id: AtomicU64,
+    /// Notified when the [`PathStatus`] of any link changes.
+    path_changes: watch::Sender<()>,
 }
 
 /// Marks a connection as open until it is dropped.
 pub struct Registration {
     peer: Arc<watch::Sender<PeerState>>,
+    path_changes: watch::Sender<()>,
     channel: Channel,
     id: u64,
+    incarnation: u64,
 }
 
 impl Registry {
@@ -49,6 +114,7 @@ impl Registry {
         Self {
             peers: (0..validator_count).map(|_| Arc::default()).collect(),
             next_id: AtomicU64::new(0),
+            path_changes: watch::Sender::default(),
         }
     }
 
@@ -63,26 +129,29 @@ impl Registry {
     }
 
     /// Registers a connection in place of the existing one. After a simultaneous dial, both ends
-    /// keep the preferred connection, and the other one gets `None`.
+    /// keep a direct connection or else the preferred one, and the other one gets `None`.
     pub fn register(
         &self,
         peer: MemberId,
         channel: Channel,
         incarnation: u64,
+        route: Route,
         is_preferred: bool,
     ) -> Option<Registration> {
         let entry = Entry {
             id: self.next_id.fetch_add(1, Ordering::Relaxed),
             created_at: Instant::now(),
             incarnation,
+            route,
             is_preferred,
+            status: PathStatus::default(),
         };
         let state = &self.peers[peer.as_usize()];
         let is_accepted = state.send_if_modified(|state| {
             if state.record_incarnation(incarnation) {
                 tracing::error!(%peer, "two processes use the key of this peer");
             }
-            let slot = &mut state.entries[channel as usize];
+            let slot = &mut state.links.0[channel as usize];
             let is_accepted = !slot.is_some_and(|existing| existing.outranks(&entry));
             if is_accepted {
                 *slot = Some(entry);
@@ -91,19 +160,21 @@ impl Registry {
         });
         is_accepted.then(|| Registration {
             peer: state.clone(),
+            path_changes: self.path_changes.clone(),
             channel,
             id: entry.id,
+            incarnation,
         })
     }
 
     /// Returns whether both channels to `peer` are open. A mesh closes a link that is silent.
     pub fn is_connected(&self, peer: MemberId) -> bool {
-        self.peers[peer.as_usize()].borrow().is_connected()
+        self.get_links(peer).0.iter().all(Option::is_some)
     }
 
     /// Returns when the control connection to `peer` was opened, if both channels are open.
     pub fn get_connected_at(&self, peer: MemberId) -> Option<Instant> {
-        let [control, bulk] = self.peers[peer.as_usize()].borrow().entries;
+        let [control, bulk] = self.get_links(peer).0;
         bulk.and(control).map(|entry| entry.created_at)
     }
 
@@ -115,37 +186,61 @@ impl Registry {
             .is_some_and(|time| time.elapsed() < DUPLICATE_INSTANCE_REPORT_PERIOD)
     }
 
-    /// Waits until a channel to `peer` is closed.
-    pub async fn wait_until_disconnected(&self, peer: MemberId) {
-        self.wait_until(peer, |state| !state.is_connected()).await;
+    /// Returns no links for an id that is out of range, because a peer can name any.
+    pub fn get_links(&self, peer: MemberId) -> PeerLinks {
+        (self.peers.get(peer.as_usize()))
+            .map_or_else(PeerLinks::default, |state| state.borrow().links)
     }
 
-    pub async fn wait_until_open(&self, peer: MemberId, channel: Channel) {
-        let is_open = |state: &PeerState| state.entries[channel as usize].is_some();
-        self.wait_until(peer, is_open).await;
+    /// Returns the validator through which a channel to `peer` runs, if one does.
+    pub fn get_relay(&self, peer: MemberId) -> Option<MemberId> {
+        let links = self.get_links(peer);
+        links
+            .get_relay(Channel::Control)
+            .or(links.get_relay(Channel::Bulk))
     }
 
-    async fn wait_until(&self, peer: MemberId, condition: impl FnMut(&PeerState) -> bool) {
+    /// Returns whether the control link to `peer` is direct and not delayed.
+    pub fn is_neighbor(&self, peer: MemberId) -> bool {
+        self.get_links(peer).is_neighbor()
+    }
+
+    /// Returns the neighbors that claim `target` as theirs.
+    pub(super) fn list_relays(&self, target: MemberId) -> Vec<MemberId> {
+        let is_relay = |peer: &MemberId| {
+            let links = self.get_links(*peer);
+            *peer != target
+                && links.is_neighbor()
+                && links.get_neighbors().contains(target.to_address())
+        };
+        (0..self.peers.len() as u16)
+            .map(MemberId)
+            .filter(is_relay)
+            .collect()
+    }
+
+    /// Returns a receiver that changes whenever [`Self::list_relays`] may have gained an entry.
+    pub(super) fn subscribe_to_paths(&self) -> watch::Receiver<()> {
+        self.path_changes.subscribe()
+    }
+
+    pub(super) async fn wait_until(&self, peer: MemberId, condition: impl Fn(&PeerLinks) -> bool) {
         let mut receiver = self.peers[peer.as_usize()].subscribe();
-        let result = receiver.wait_for(condition).await;
+        let result = receiver.wait_for(|state| condition(&state.links)).await;
         result.expect("the registry holds the sender");
     }
 }
 
 impl Entry {
     fn outranks(&self, newer: &Self) -> bool {
-        self.is_preferred
-            && !newer.is_preferred
+        let get_rank = |entry: &Self| (entry.route == Route::Direct, entry.is_preferred);
+        get_rank(self) > get_rank(newer)
             && self.incarnation == newer.incarnation
             && newer.created_at - self.created_at < SIMULTANEOUS_DIAL_WINDOW
     }
 }
 
 impl PeerState {
-    fn is_connected(&self) -> bool {
-        self.entries.iter().all(Option::is_some)
-    }
-
     /// Returns true the first time that an incarnation returns, which no restart can cause.
     fn record_incarnation(&mut self, incarnation: u64) -> bool {
         if self.incarnation == Some(incarnation) {
@@ -158,10 +253,27 @@ impl PeerState {
     }
 }
 
+impl Registration {
+    pub fn get_incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    pub fn publish_status(&self, status: PathStatus) {
+        let has_changed = self.peer.send_if_modified(|state| {
+            let entry = state.links.0[self.channel as usize].as_mut();
+            (entry.filter(|entry| entry.id == self.id))
+                .is_some_and(|entry| std::mem::replace(&mut entry.status, status) != status)
+        });
+        if has_changed {
+            self.path_changes.send_replace(());
+        }
+    }
+}
+
 impl Drop for Registration {
     fn drop(&mut self) {
         self.peer.send_if_modified(|state| {
-            let slot = &mut state.entries[self.channel as usize];
+            let slot = &mut state.links.0[self.channel as usize];
             slot.take_if(|entry| entry.id == self.id).is_some()
         });
     }
@@ -179,7 +291,7 @@ mod tests {
         for number in [1, 2, 1] {
             registry.record_identity(PEER, PublicKey([number; 32]));
             registry
-                .register(PEER, Channel::Control, number.into(), true)
+                .register(PEER, Channel::Control, number.into(), Route::Direct, true)
                 .unwrap();
         }
         assert!(!registry.has_duplicate_instance(PEER));
@@ -188,14 +300,18 @@ mod tests {
     #[test]
     fn simultaneous_dial_keeps_the_preferred_connection_in_either_order() {
         let registry = Registry::new(2);
-        let _bulk = registry.register(PEER, Channel::Bulk, 7, true);
-        let other = registry.register(PEER, Channel::Control, 7, false).unwrap();
-        let preferred = registry.register(PEER, Channel::Control, 7, true).unwrap();
+        let _bulk = registry.register(PEER, Channel::Bulk, 7, Route::Direct, true);
+        let other = registry
+            .register(PEER, Channel::Control, 7, Route::Direct, false)
+            .unwrap();
+        let preferred = registry
+            .register(PEER, Channel::Control, 7, Route::Direct, true)
+            .unwrap();
         drop(other);
         assert!(registry.is_connected(PEER));
         assert!(
             registry
-                .register(PEER, Channel::Control, 7, false)
+                .register(PEER, Channel::Control, 7, Route::Direct, false)
                 .is_none()
         );
         drop(preferred);
@@ -205,10 +321,16 @@ mod tests {
     #[test]
     fn restart_replaces_the_connection_and_only_a_return_is_a_duplicate_instance() {
         let registry = Registry::new(2);
-        let _first = registry.register(PEER, Channel::Control, 1, true).unwrap();
-        let _second = registry.register(PEER, Channel::Control, 2, false).unwrap();
+        let _first = registry
+            .register(PEER, Channel::Control, 1, Route::Direct, true)
+            .unwrap();
+        let _second = registry
+            .register(PEER, Channel::Control, 2, Route::Direct, false)
+            .unwrap();
         assert!(!registry.has_duplicate_instance(PEER));
-        let _third = registry.register(PEER, Channel::Control, 1, false).unwrap();
+        let _third = registry
+            .register(PEER, Channel::Control, 1, Route::Direct, false)
+            .unwrap();
         assert!(registry.has_duplicate_instance(PEER));
         registry.peers[1].send_modify(|state| {
             *state.duplicate_instance_seen_at.as_mut().unwrap() -= DUPLICATE_INSTANCE_REPORT_PERIOD

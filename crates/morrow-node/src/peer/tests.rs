@@ -14,7 +14,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsStream;
 
-use super::handshake::Connection;
+use super::handshake::{Connection, Inbound, Purpose};
+use super::path::Route;
 use super::*;
 use crate::metrics::Metrics;
 
@@ -48,8 +49,11 @@ impl Handshaker {
         peer: MemberId,
         channel: Channel,
     ) -> anyhow::Result<Connection> {
-        let stream = self.authenticate_peer(socket, peer).await?;
-        self.open_channel(stream, peer, channel).await
+        let stream = self
+            .authenticate_peer(socket, peer, Purpose::Link(Route::Direct))
+            .await?;
+        self.open_channel(stream, peer, channel, Route::Direct)
+            .await
     }
 }
 
@@ -78,14 +82,14 @@ impl TestNetwork {
         control.share_copy_queues(&mut bulk);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let connector = Connector {
+        let setup = ConnectorSetup {
             handshaker: self.create_handshaker(index),
             registry: Arc::new(Registry::new(VALIDATOR_COUNT)),
             meshes: [control_handle, bulk_handle],
             get_delay_bound: Box::new(|| TIMEOUT / 8),
         };
-        let roster = connector.handshaker.roster.clone();
-        connector.spawn(listener, addresses, metrics.get_listener_metrics("peer"));
+        let roster = setup.handshaker.roster.clone();
+        Connector::spawn(setup, listener, addresses, &metrics);
         let (mesh, other_mesh) = match channel {
             Channel::Control => (control, bulk),
             Channel::Bulk => (bulk, control),
@@ -223,11 +227,12 @@ async fn handshake_names_each_mismatch() {
     expect_error(other_genesis.create_handshaker(1), "another genesis").await;
 
     let mut other_version = network.create_handshaker(1);
-    other_version.versions = 6..=7;
+    let version = *other_version.versions.end();
+    other_version.versions = version + 1..=version + 2;
     expect_error(other_version, "wire format version").await;
 
     let mut newer_build = network.create_handshaker(1);
-    newer_build.versions = 5..=7;
+    newer_build.versions = version..=version + 2;
     assert!(
         endpoint
             .connect(&newer_build, Channel::Control)
@@ -473,11 +478,20 @@ async fn removed_link_is_deregistered() {
         dialer.connect(socket.unwrap(), MemberId(0), Channel::Control)
     );
     let peer = MemberId(1);
-    let registration = Registry::new(2).register(peer, Channel::Control, 0, true);
-    let Connection {
+    let registration = Registry::new(2).register(peer, Channel::Control, 0, Route::Direct, true);
+    let Inbound::Link(Connection {
         stream, admission, ..
-    } = accepted.unwrap();
-    let link = link::Link::new(stream, Channel::Control, registration.unwrap(), admission);
+    }) = accepted.unwrap()
+    else {
+        panic!("expected a link")
+    };
+    let link = link::Link::new(
+        stream,
+        Channel::Control,
+        Route::Direct,
+        registration.unwrap(),
+        admission,
+    );
     let metrics = Metrics::new()
         .unwrap()
         .get_traffic_metrics(Channel::Control);
@@ -606,5 +620,76 @@ async fn copies_are_malformed_if_truncated_or_on_the_control_channel() {
         let connection = endpoint.connect(&handshaker, channel).await.unwrap();
         spawn_writer(connection, frame::encode_copies_frame(&[0xff; 24]).to_vec());
         assert_eq!(endpoint.receive_inputs(1), [(1, None)]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replaced_relayed_link_delivers_its_last_messages_unless_the_peer_has_restarted() {
+    for has_restarted in [false, true] {
+        let network = TestNetwork::new(1);
+        let mut endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
+        let (mut handshaker, route) = (network.create_handshaker(1), Route::Relayed(MemberId(2)));
+        let socket = TcpStream::connect(&endpoint.address).await.unwrap();
+        let stream = handshaker
+            .authenticate_peer(socket, MemberId(0), Purpose::Link(route))
+            .await;
+        let relayed = handshaker
+            .open_channel(stream.unwrap(), MemberId(0), Channel::Control, route)
+            .await;
+        let mut relayed = relayed.unwrap();
+        let encode_ready = |view| frame::encode_frame(&create_ready(view)).to_vec();
+        relayed.stream.write_all(&encode_ready(0)).await.unwrap();
+        endpoint.receive_inputs(1);
+
+        if has_restarted {
+            handshaker = network.create_handshaker(1);
+        }
+        let mut direct = endpoint
+            .connect(&handshaker, Channel::Control)
+            .await
+            .unwrap();
+        direct.stream.write_all(&encode_ready(1)).await.unwrap();
+        endpoint.receive_inputs(1);
+        // It fails if the listener's reset arrives first.
+        let _ = relayed.stream.write_all(&encode_ready(2)).await;
+        direct.stream.write_all(&encode_ready(3)).await.unwrap();
+        let inputs = endpoint.receive_inputs(if has_restarted { 1 } else { 2 });
+        assert_eq!(inputs.contains(&(1, Some(create_ready(2)))), !has_restarted);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relay_opens_tunnels_only_to_its_neighbors() {
+    let network = TestNetwork::new(1);
+    let target = network.start_endpoint(0, Channel::Control, &[]).await;
+    let relay = network
+        .start_endpoint(
+            2,
+            Channel::Control,
+            &[
+                target.address.clone(),
+                target.address.clone(),
+                String::new(),
+                target.address.clone(),
+            ],
+        )
+        .await;
+    let handshaker = network.create_handshaker(1);
+    let is_confirmed = async |request: (u16, u8)| {
+        let socket = TcpStream::connect(&relay.address).await.unwrap();
+        let mut stream = handshaker
+            .authenticate_peer(socket, MemberId(2), Purpose::Tunnel)
+            .await
+            .unwrap();
+        stream.write_all(&encode(&request)).await.unwrap();
+        stream.read_u8().await.is_ok()
+    };
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_confirmed((0, 0)).await {
+        assert!(Instant::now() < deadline);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    for request in [(0, 2), (1, 0), (2, 0), (3, 0), (u16::MAX, 0)] {
+        assert!(!is_confirmed(request).await, "{request:?}");
     }
 }

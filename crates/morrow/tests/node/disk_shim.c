@@ -5,6 +5,7 @@
 // that contains the pattern fails with that error, and later ones succeed.
 // BLOCKED_CALL: "sync" or "read". Instead of failing, each such call creates the file BLOCKED_PATH
 // and blocks while the trigger file exists.
+// SYNC_DELAY_LINK: while this symbolic link exists, its target is each sync's delay in milliseconds.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -39,7 +40,16 @@ static void block_call(const char *name, int descriptor) {
     }
 }
 
+static void delay_sync(void) {
+    const char *link = getenv("SYNC_DELAY_LINK");
+    char delay_ms[16] = {0};
+    if (link && readlink(link, delay_ms, sizeof delay_ms - 1) > 0) {
+        usleep(1000 * atoi(delay_ms));
+    }
+}
+
 static int sync_file(long call_number, int descriptor) {
+    delay_sync();
     block_call("sync", descriptor);
     if (getenv("ERROR_NUMBER") && is_triggered(descriptor) && unlink(getenv("TRIGGER_PATH")) == 0) {
         errno = atoi(getenv("ERROR_NUMBER"));

@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod addresses;
 pub mod proxy;
+mod relays;
 
 use std::io::Write;
 use std::net::TcpStream;

@@ -25,6 +25,8 @@ pub struct Proxies {
 pub struct Connection {
     /// From the dialer, and to it.
     is_silenced: [AtomicBool; 2],
+    /// The delay of each read in either direction.
+    pub delay_ms: AtomicU64,
     active_at: Mutex<Instant>,
 }
 
@@ -72,6 +74,7 @@ impl Proxies {
         let mut connections = self.connections.lock().unwrap();
         let connection = Arc::new(Connection {
             is_silenced: [self.is_partitioned.load(Relaxed); 2].map(AtomicBool::new),
+            delay_ms: AtomicU64::new(0),
             active_at: Mutex::new(Instant::now()),
         });
         connections.push(Arc::downgrade(&connection));
@@ -92,6 +95,7 @@ impl Proxies {
         let mut buffer = [0; 2048];
         while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
             *connection.active_at.lock().unwrap() = Instant::now();
+            thread::sleep(Duration::from_millis(connection.delay_ms.load(Relaxed)));
             // The delay comes first, or the start of each connection would exceed the rate.
             if let rate @ 1.. = self.bytes_per_second.load(Relaxed) {
                 thread::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64));

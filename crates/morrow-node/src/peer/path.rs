@@ -1,0 +1,200 @@
+//! Decides whether the path of a link needs a replacement, long before the link counts as dead.
+//!
+//! A *probe* asks the other end for an immediate *echo*. A direct control link is probed only when
+//! its data has no reply, and is *delayed* if the probe has none either. On a relayed link a probe
+//! follows all data, inside TLS and in order, so the relay cannot delay the data without the probe.
+
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use morrow_types::{Channel, MemberId, ValidatorSet};
+
+/// The time without a reply after which a direct control link is probed.
+const PROBE_DELAY: Duration = Duration::from_millis(250);
+/// One retransmission by TCP must not make a direct link delayed.
+const RETRANSMISSION_TIME: Duration = Duration::from_millis(250);
+/// The mean round trip moves by this fraction of each new sample's difference.
+const SMOOTHING_DIVISOR: u32 = 4;
+
+/// How a connection reaches its peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Direct,
+    Relayed(MemberId),
+}
+
+/// A frame for the other end of the link itself, which no machine sees.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Signal {
+    Probe,
+    Echo,
+    /// The members to which the sender has a direct control link that is not delayed.
+    Neighbors(ValidatorSet),
+}
+
+/// What a mesh publishes about a link at each check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PathStatus {
+    /// The round trip, if the link is delayed. That of a silent link grows with each check.
+    pub delay: Option<Duration>,
+    /// The peer's latest [`Signal::Neighbors`], which is unproven.
+    pub neighbors: ValidatorSet,
+}
+
+pub struct PathMonitor {
+    route: Route,
+    channel: Channel,
+    status: PathStatus,
+    /// When the unanswered probe was queued.
+    probed_at: Option<Instant>,
+    /// Whether data was queued after the latest probe.
+    has_unprobed_data: bool,
+    owes_echo: bool,
+    mean_round_trip: Duration,
+    own_neighbors: ValidatorSet,
+    owes_announcement: bool,
+}
+
+impl PathMonitor {
+    pub fn new(route: Route, channel: Channel) -> Self {
+        Self {
+            route,
+            channel,
+            status: PathStatus::default(),
+            probed_at: None,
+            has_unprobed_data: false,
+            owes_echo: false,
+            mean_round_trip: Duration::ZERO,
+            own_neighbors: ValidatorSet::default(),
+            owes_announcement: false,
+        }
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.route != Route::Direct
+    }
+
+    pub fn is_neighbor(&self) -> bool {
+        self.route == Route::Direct && self.status.delay.is_none()
+    }
+
+    pub fn record_send(&mut self) {
+        self.has_unprobed_data |= self.is_relayed();
+    }
+
+    pub fn handle_signal(&mut self, now: Instant, signal: Signal) {
+        match signal {
+            Signal::Probe => self.owes_echo = true,
+            Signal::Echo => {
+                if let Some(probed_at) = self.probed_at.take() {
+                    let older_sum = self.mean_round_trip * (SMOOTHING_DIVISOR - 1);
+                    self.mean_round_trip = (older_sum + (now - probed_at)) / SMOOTHING_DIVISOR;
+                }
+            }
+            Signal::Neighbors(neighbors) => self.status.neighbors = neighbors,
+        }
+    }
+
+    pub fn set_own_neighbors(&mut self, neighbors: ValidatorSet) {
+        self.owes_announcement |=
+            std::mem::replace(&mut self.own_neighbors, neighbors) != neighbors;
+    }
+
+    pub fn has_signal(&self) -> bool {
+        self.owes_echo || self.owes_announcement || self.is_probe_due()
+    }
+
+    /// Returns the next signal to queue.
+    pub fn poll_signal(&mut self, now: Instant) -> Option<Signal> {
+        if std::mem::take(&mut self.owes_echo) {
+            return Some(Signal::Echo);
+        }
+        if std::mem::take(&mut self.owes_announcement) {
+            return Some(Signal::Neighbors(self.own_neighbors));
+        }
+        self.is_probe_due().then(|| {
+            (self.probed_at, self.has_unprobed_data) = (Some(now), false);
+            Signal::Probe
+        })
+    }
+
+    fn is_probe_due(&self) -> bool {
+        self.has_unprobed_data && self.probed_at.is_none()
+    }
+
+    /// `silent_since` is when the oldest data was queued after which the peer has sent nothing.
+    pub fn update_status(
+        &mut self,
+        now: Instant,
+        silent_since: Option<Instant>,
+        delay_bound: Duration,
+    ) -> PathStatus {
+        self.status.delay = match self.route {
+            Route::Relayed(_) => {
+                let probe_age = self.probed_at.map_or(Duration::ZERO, |time| now - time);
+                Some(probe_age.max(self.mean_round_trip)).filter(|time| *time > delay_bound * 2)
+            }
+            Route::Direct => {
+                // A probe of a bulk link would wait behind its data.
+                self.has_unprobed_data = self.channel == Channel::Control
+                    && self.probed_at.is_none()
+                    && silent_since.is_some_and(|time| now - time >= PROBE_DELAY);
+                let times = self.probed_at.zip(silent_since);
+                let silence = times.map(|(probed_at, silent_at)| now - probed_at.max(silent_at));
+                silence.filter(|time| *time > delay_bound * 2 + RETRANSMISSION_TIME)
+            }
+        };
+        self.status
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peer::liveness::CHECK_INTERVAL;
+
+    const DELAY_BOUND: Duration = Duration::from_millis(100);
+
+    #[test]
+    fn direct_control_link_is_delayed_only_while_its_probe_has_no_reply() {
+        for channel in [Channel::Control, Channel::Bulk] {
+            let (mut monitor, start) = (PathMonitor::new(Route::Direct, channel), Instant::now());
+            let mut run_check = |index, silent_since| {
+                let now = start + CHECK_INTERVAL * index;
+                monitor.record_send();
+                monitor.update_status(now, silent_since, DELAY_BOUND);
+                (monitor.poll_signal(now).is_some(), !monitor.is_neighbor())
+            };
+            let is_control = channel == Channel::Control;
+            assert_eq!(run_check(0, None), (false, false));
+            assert_eq!(run_check(1, Some(start)), (is_control, false));
+            assert_eq!(run_check(2, Some(start)), (false, is_control));
+            assert_eq!(run_check(3, None), (false, false));
+        }
+    }
+
+    #[test]
+    fn relayed_link_is_delayed_by_slow_or_missing_echoes_even_while_data_arrives() {
+        for (round_trips_ms, expected) in [
+            ([190; 8], false),
+            ([300; 8], true),
+            ([900, 10, 900, 10, 900, 10, 900, 10], true),
+            ([10, 10, 10, 10, 10, 10, 500, 10], false),
+        ] {
+            let mut monitor = PathMonitor::new(Route::Relayed(MemberId(0)), Channel::Bulk);
+            let mut now = Instant::now();
+            monitor.record_send();
+            for round_trip_ms in round_trips_ms {
+                assert!(matches!(monitor.poll_signal(now), Some(Signal::Probe)));
+                monitor.record_send();
+                assert!(monitor.poll_signal(now).is_none());
+                now += Duration::from_millis(round_trip_ms);
+                monitor.handle_signal(now, Signal::Echo);
+            }
+            monitor.poll_signal(now);
+            let mut get_delay = |now| monitor.update_status(now, None, DELAY_BOUND).delay;
+            assert_eq!(get_delay(now).is_some(), expected, "{round_trips_ms:?}");
+            assert!(get_delay(now + CHECK_INTERVAL).is_some());
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! The relay's side of a tunnel.
+//!
+//! Everything that a tunnel costs, in both directions, is charged to its requester. Each requester
+//! may use one part in f + 1 of each limit, so the hostile ones together cannot exhaust any.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use morrow_core::TokenBucket;
+use morrow_types::{MAX_MEMBER_IDS, MemberId, get_fault_count};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{CONFIRMATION, REQUEST_BYTES, TunnelRequest, discard_session};
+use crate::MIB;
+use crate::metrics::GaugeGuard;
+use crate::peer::Connector;
+use crate::peer::handshake::TunnelRequester;
+use crate::peer::roster::Admission;
+
+/// The bytes per second of all control tunnels. Bulk tunnels get half the data budget, or this.
+const CONTROL_BYTE_RATE: usize = 8 * MIB;
+/// Each read is charged enough bytes that the tunnels of one channel make no more than these.
+const READS_PER_SECOND: usize = 8_000;
+const READ_BYTES: usize = 32 * 1024;
+const BURST: Duration = Duration::from_secs(1);
+/// Three times the longest interval between a link's heartbeats.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What one requester uses, or all together.
+#[derive(Default)]
+struct Account {
+    tunnel_count: AtomicUsize,
+    requests: Mutex<TokenBucket>,
+    /// By channel. The lock is fair, so tunnels that wait for a bucket take turns.
+    bytes: [Mutex<TokenBucket>; 2],
+}
+
+/// Counts a tunnel in an [`Account`] until it is dropped.
+struct TunnelSlot<'a>(&'a AtomicUsize);
+
+impl Drop for TunnelSlot<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+pub struct RelayServer {
+    max_tunnel_count: usize,
+    total: Account,
+    /// By member id. They outlast connections, so that a requester cannot reset its limits.
+    requesters: Vec<Account>,
+    /// The time zero of the buckets.
+    created_at: Instant,
+}
+
+impl RelayServer {
+    pub fn new(max_tunnel_count: usize) -> Self {
+        Self {
+            max_tunnel_count,
+            total: Account::default(),
+            requesters: (0..MAX_MEMBER_IDS).map(|_| Account::default()).collect(),
+            created_at: Instant::now(),
+        }
+    }
+
+    fn get_quota(&self, requester: MemberId, member_count: usize) -> Quota<'_> {
+        let share_count = get_fault_count(member_count) + 1;
+        Quota {
+            server: self,
+            accounts: [
+                (&self.requesters[requester.as_usize()], share_count),
+                (&self.total, 1),
+            ],
+        }
+    }
+}
+
+/// The limits that apply to one requester.
+struct Quota<'a> {
+    server: &'a RelayServer,
+    /// Each with the divisor of its limits. The requester's is first, so its excess costs no other.
+    accounts: [(&'a Account, usize); 2],
+}
+
+impl<'a> Quota<'a> {
+    /// An account may also request as many tunnels each second as it may hold.
+    async fn reserve_tunnel(&self) -> Result<Vec<TunnelSlot<'a>>> {
+        let (now, mut slots) = (self.server.created_at.elapsed(), Vec::new());
+        for (account, divisor) in self.accounts {
+            // One peer takes a tunnel for each channel.
+            let limit = (self.server.max_tunnel_count / divisor).max(2);
+            let count = account.tunnel_count.fetch_add(1, Ordering::Relaxed);
+            slots.push(TunnelSlot(&account.tunnel_count));
+            ensure!(count < limit, "the limit of {limit} tunnels is reached");
+            let mut requests = account.requests.lock().await;
+            ensure!(
+                requests.get_ready_time(BURST) <= now,
+                "over {limit} requests came in a second"
+            );
+            requests.charge(now, 1, limit);
+        }
+        Ok(slots)
+    }
+
+    /// Waits until `byte_count` may pass. `byte_rate` is the channel's limit for all requesters.
+    async fn charge_read(&self, is_bulk: bool, byte_count: usize, byte_rate: usize) {
+        let created_at = self.server.created_at;
+        let cost = byte_count.max(byte_rate / READS_PER_SECOND);
+        for (account, divisor) in self.accounts {
+            let mut bucket = account.bytes[usize::from(is_bulk)].lock().await;
+            let ready_time = bucket.get_ready_time(BURST);
+            if ready_time > created_at.elapsed() {
+                sleep_until(created_at + ready_time).await;
+            }
+            bucket.charge(created_at.elapsed(), cost, byte_rate / divisor);
+        }
+    }
+}
+
+impl Connector {
+    /// Serves the request in a task of its own, which the listener does not count as a handshake.
+    pub(in crate::peer) fn spawn_tunnel(self: Arc<Self>, requester: TunnelRequester) {
+        tokio::spawn(async move {
+            let peer = requester.admission.sender.member;
+            if let Err(error) = self.serve_tunnel(requester).await {
+                tracing::debug!(%peer, "refused or ended a tunnel: {error:#}");
+            }
+        });
+    }
+
+    async fn serve_tunnel(&self, requester: TunnelRequester) -> Result<()> {
+        let TunnelRequester {
+            mut stream,
+            admission,
+        } = requester;
+        let (sender, configuration) =
+            (admission.sender, self.handshaker.roster.get_configuration());
+        let change = &configuration.change;
+        // Others are not among the f that the limits allow for, or share a member's id.
+        ensure!(
+            (change.find_member(sender.member)).is_some_and(|it| it.identity == sender.identity),
+            "the requester is not a member of epoch {}",
+            change.epoch
+        );
+        let quota = (self.relay_server).get_quota(sender.member, change.members.len());
+        let _slots = quota.reserve_tunnel().await?;
+        let connect_target = async {
+            let mut bytes = [0; REQUEST_BYTES];
+            stream.read_exact(&mut bytes).await?;
+            let TunnelRequest { target, is_bulk } = borsh::from_slice(&bytes)?;
+            ensure!(
+                target != sender.member && self.registry.is_neighbor(target),
+                "the target {target} is not a neighbor"
+            );
+            let socket = self.addresses.connect_socket(target).await?;
+            stream.write_u8(CONFIRMATION).await?;
+            stream.flush().await?;
+            Ok((socket, is_bulk))
+        };
+        let (mut target_socket, is_bulk) = self.apply_timeout(connect_target).await?;
+        let mut requester_socket = discard_session(stream);
+        let byte_rate = if is_bulk {
+            (change.get_data_budget() as usize / 2).max(CONTROL_BYTE_RATE)
+        } else {
+            CONTROL_BYTE_RATE
+        };
+        let _guard = GaugeGuard::new(&self.metrics.tunnels);
+        let copier = Copier {
+            connector: self,
+            admission,
+            quota,
+            is_bulk,
+            byte_rate,
+        };
+        let (requester_reader, requester_writer) = requester_socket.split();
+        let (target_reader, target_writer) = target_socket.split();
+        tokio::select! {
+            result = copier.copy_bytes(requester_reader, target_writer) => result,
+            result = copier.copy_bytes(target_reader, requester_writer) => result,
+        }
+    }
+}
+
+/// What the two directions of one tunnel share.
+struct Copier<'a> {
+    connector: &'a Connector,
+    admission: Admission,
+    quota: Quota<'a>,
+    is_bulk: bool,
+    byte_rate: usize,
+}
+
+impl Copier<'_> {
+    async fn copy_bytes(&self, mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>) -> Result<()> {
+        let mut buffer = Vec::with_capacity(READ_BYTES);
+        loop {
+            buffer.clear();
+            let copy_once = async {
+                let byte_count = reader.read_buf(&mut buffer).await?;
+                (self
+                    .quota
+                    .charge_read(self.is_bulk, byte_count, self.byte_rate))
+                .await;
+                writer.write_all(&buffer).await
+            };
+            (timeout(IDLE_TIMEOUT, copy_once).await).context("the tunnel is idle or blocked")??;
+            self.connector.metrics.bytes.inc_by(buffer.len() as u64);
+            if buffer.is_empty() || self.admission.is_revoked() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    const MEMBER_COUNT: usize = 150;
+    const HONEST: MemberId = MemberId(49);
+
+    #[tokio::test(start_paused = true)]
+    async fn hostile_requesters_leave_tunnels_for_an_honest_one() {
+        let (server, mut slots) = (RelayServer::new(512), Vec::new());
+        for requester in (0..=HONEST.0).map(MemberId) {
+            let quota = server.get_quota(requester, MEMBER_COUNT);
+            for index in 0..100 {
+                let result = quota.reserve_tunnel().await;
+                assert_eq!(result.is_ok(), index < 10);
+                slots.push(result);
+            }
+        }
+        slots.clear();
+        let quota = server.get_quota(HONEST, MEMBER_COUNT);
+        tokio::time::sleep(BURST).await;
+        let mut accepted_count = 0;
+        while quota.reserve_tunnel().await.is_ok() && accepted_count < 100 {
+            accepted_count += 1;
+        }
+        assert_eq!(accepted_count, 11);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hostile_requesters_get_their_share_of_the_bytes_and_delay_no_other() {
+        let (server, share) = (RelayServer::new(512), CONTROL_BYTE_RATE / 50);
+        let measure_seconds = async |requester, byte_count| {
+            let quota = server.get_quota(requester, MEMBER_COUNT);
+            for _ in 0..byte_count / 4_096 {
+                quota.charge_read(false, 4_096, CONTROL_BYTE_RATE).await;
+            }
+            server.created_at.elapsed().as_secs_f64().round()
+        };
+        let floods = (0..HONEST.0).map(|id| measure_seconds(MemberId(id), 11 * share));
+        let seconds = tokio::join!(join_all(floods), measure_seconds(HONEST, 4 * share));
+        assert_eq!(seconds, (vec![10.0; 49], 3.0));
+    }
+}

@@ -1,0 +1,155 @@
+//! Validators 0 and 1 lose their link, and connect through validator 2 or 3.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use super::proxy::{Connection, Proxies};
+use crate::support::*;
+
+const RELAYED_TUNNELS: &str = "morrow_relayed_tunnels";
+const RELAYED_PEERS: &str = "morrow_relayed_peers";
+
+struct ProxiedNetwork {
+    network: TestNetwork,
+    /// By dialer and listener.
+    proxies: [[Arc<Proxies>; VALIDATOR_COUNT]; VALIDATOR_COUNT],
+}
+
+impl ProxiedNetwork {
+    fn start(running_count: usize) -> Self {
+        let mut network = TestNetwork::initialize(&[]);
+        let proxies: [[Arc<Proxies>; VALIDATOR_COUNT]; VALIDATOR_COUNT] = Default::default();
+        for (dialer, row) in proxies.iter().enumerate() {
+            let start_proxy = |index: usize| {
+                row[index]
+                    .clone()
+                    .start_proxy(network.get_address(index, 0))
+            };
+            let addresses = (0..VALIDATOR_COUNT).map(start_proxy).collect();
+            network.edit_config(dialer, |config| config.peer.addresses = addresses);
+        }
+        network.start_validators(0..running_count);
+        for index in 0..running_count {
+            network.wait_for_metric(index, super::CONNECTED_PEERS, running_count as f64 - 1.0);
+            network.wait_for_metric(index, RELAYED_PEERS, 0.0);
+        }
+        Self { network, proxies }
+    }
+
+    fn set_partition(&self, is_partitioned: bool) {
+        for dialer in 0..2 {
+            (self.proxies[dialer][1 - dialer].is_partitioned).store(is_partitioned, Relaxed);
+        }
+    }
+
+    /// Discards what each of `senders` sends to the other end of the link.
+    fn break_link(&self, senders: &[usize]) {
+        self.set_partition(true);
+        for dialer in 0..2 {
+            for connection in self.proxies[dialer][1 - dialer].list_connections() {
+                senders.iter().for_each(|sender| {
+                    connection.silence_direction(usize::from(*sender != dialer))
+                });
+            }
+        }
+    }
+
+    /// Returns the connections that `relay` has opened to the two ends.
+    fn list_connections(&self, relay: usize) -> Vec<Arc<Connection>> {
+        self.proxies[relay][..2]
+            .iter()
+            .flat_map(|proxies| proxies.list_connections())
+            .collect()
+    }
+}
+
+/// Only a quorum runs, so each receipt needs votes and batches to pass the relay.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn broken_link_is_relayed_until_it_is_repaired() {
+    let proxied = ProxiedNetwork::start(3);
+    let network = &proxied.network;
+    for senders in [&[0, 1][..], &[0], &[1]] {
+        proxied.break_link(senders);
+        network.submit_transfers(100, 1_000).await;
+        network.wait_for_metric(2, RELAYED_TUNNELS, 2.0);
+        (0..2).for_each(|index| network.wait_for_metric(index, RELAYED_PEERS, 1.0));
+        proxied.set_partition(false);
+        (0..2).for_each(|index| network.wait_for_metric(index, RELAYED_PEERS, 0.0));
+        network.wait_for_metric(2, RELAYED_TUNNELS, 0.0);
+    }
+}
+
+/// Validator 2 is the first relay, and `disturb` applies to its tunnels but not to its own links.
+async fn check_relay_is_replaced(disturb: impl Fn(&Connection)) {
+    let mut proxied = ProxiedNetwork::start(3);
+    let own_links = proxied.list_connections(2);
+    proxied.break_link(&[0, 1]);
+    proxied.network.wait_for_metric(2, RELAYED_TUNNELS, 2.0);
+    proxied.network.submit_transfers(10, 0).await;
+    proxied.network.start_validators(3..4);
+    wait_until("validator 3 relays both channels", || {
+        let is_tunnel = |connection: &&Arc<Connection>| {
+            !own_links.iter().any(|link| Arc::ptr_eq(link, connection))
+        };
+        proxied
+            .list_connections(2)
+            .iter()
+            .filter(is_tunnel)
+            .for_each(|tunnel| disturb(tunnel));
+        proxied.network.get_metric(3, RELAYED_TUNNELS) == 2.0
+    });
+    proxied.network.submit_transfers(10, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relay_that_drops_one_direction_is_replaced() {
+    check_relay_is_replaced(|tunnel| tunnel.silence_direction(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relay_that_stalls_is_replaced() {
+    check_relay_is_replaced(|tunnel| tunnel.delay_ms.store(600_000, Relaxed)).await;
+}
+
+/// This delay is far below the timeout that closes a silent link.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relay_that_slows_its_tunnels_is_replaced() {
+    check_relay_is_replaced(|tunnel| tunnel.delay_ms.store(200, Relaxed)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relayed_link_makes_no_stop_safe_and_survives_the_crash_of_its_relay() {
+    let mut proxied = ProxiedNetwork::start(4);
+    (0..4).for_each(|index| proxied.network.wait_until_safe_to_stop(index));
+    proxied.break_link(&[0, 1]);
+    let network = &mut proxied.network;
+    network.wait_for_metric(0, RELAYED_PEERS, 1.0);
+    // The votes through the relay have then made the two ends timely for each other again.
+    let height = network.get_metric(0, "morrow_durable_height") + 20.0;
+    wait_until("20 more blocks are durable", || {
+        network.get_metric(0, "morrow_durable_height") >= height
+    });
+    let relay = (2..4)
+        .find(|index| network.get_metric(*index, RELAYED_TUNNELS) > 0.0)
+        .unwrap();
+    assert_eq!(network.get_metric(relay, "morrow_safe_to_stop"), 0.0);
+    network.stop_validator(relay, Signal::KILL);
+    network.submit_transfers(100, 0).await;
+    network.wait_for_metric(5 - relay, RELAYED_TUNNELS, 2.0);
+}
+
+#[test]
+fn nobody_keeps_requesting_tunnels_to_a_validator_that_is_down() {
+    let network = ProxiedNetwork::start(4).network;
+    network.wait_until_safe_to_stop(3);
+    network.signal_validator(3, Signal::STOP);
+    (0..3).for_each(|index| network.wait_for_metric(index, super::CONNECTED_PEERS, 2.0));
+    let count_requests =
+        || [0, 1, 2].map(|index| network.get_metric(index, "morrow_tunnel_requests_total"));
+    let expected = count_requests();
+    std::thread::sleep(Duration::from_secs(6));
+    assert_eq!(count_requests(), expected);
+}
