@@ -64,6 +64,10 @@ the environment instead. That exercises everything but conversions, which `scrip
 
 Each row on real processes is one run, on four cores of a busy machine. The two with a full window kept their data in memory.
 
+**One run missed the limit of 5 s.** Four short runs with one of four validators killed had their slowest receipts after 5.6, 2.8, 2.4 and 2.3 s. The machine's load average was 225
+on 32 cores after the first, and 114 to 174 after the others, in which validators waited for a core three to five times as long as they ran. In the slow run, validators voted again 1.0 s after
+the handover, and the gateway's slowest payment took 2.6 s. That points to a starved load generator or backlog, but that run kept no record of its attempts, so the cause is not proven.
+
 ## What failed
 
 `reconfigure submit --wait` ended with an error if it polled while every validator was restarting, although the upgrade succeeded. It now fails early only if another change has won.
