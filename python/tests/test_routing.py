@@ -12,7 +12,7 @@ import grpc
 import pytest
 
 from devnet import wait_until
-from mock_network import MockNetwork, fail_call, wait_for_cancellation
+from mock_network import MockNetwork, create_responder, fail_call, wait_for_cancellation
 from morrow_client import Acknowledged, Transfer, Unknown, UnknownCause
 from morrow_client._connection import Connection
 from morrow_client._proto import morrow_pb2 as proto
@@ -44,6 +44,26 @@ def test_refused_transfer_returns_to_the_preferred_validator(mock: MockNetwork) 
     mock.set_responders(refuse_once, *hostile, respond_with(receipt))
     assert mock.create_ordered_client().submit(receipt.transfer) == Acknowledged(receipt)
     assert mock.validators[0].call_count == 2
+
+
+@pytest.mark.parametrize("slow_count", [HOSTILE_COUNT, HOSTILE_COUNT + 1])
+def test_attempt_timeout_follows_the_delay_estimate_of_f_plus_1_validators(
+    mock: MockNetwork, slow_count: int
+) -> None:
+    receipt, _ = order_transfers(mock)
+    refusal = proto.TransferResult(
+        busy=proto.Busy(reason=proto.BUSY_REASON_BEHIND), delay_estimate_ms=1000
+    )
+
+    def respond_after_a_tick(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
+        time.sleep(ATTEMPT_TIMEOUT_S / 2)
+        return respond_with(receipt)(context)
+
+    mock.set_responders(*[create_responder(refusal)] * slow_count, respond_after_a_tick)
+    client = mock.create_ordered_client()
+    assert client.submit(receipt.transfer) == Acknowledged(receipt)
+    expected_s = 8.1 if slow_count > HOSTILE_COUNT else ATTEMPT_TIMEOUT_S
+    assert client._router.attempt_timeout_s == pytest.approx(expected_s)
 
 
 def test_repeated_silence_widens_the_next_attempt(mock: MockNetwork) -> None:

@@ -211,7 +211,7 @@ impl From<Answer> for proto::TransferResult {
         };
         Self {
             result: Some(result),
-            expiries: None,
+            ..Self::default()
         }
     }
 }

@@ -235,6 +235,9 @@ class Dispatcher(Generic[Result]):
         pending.request.last_failure = Unknown(UnknownCause.NO_ANSWER, detail)
         return RetryAction.RETRY_LATER
 
+    def _observe_answer(self, connection: Connection, answer: proto.TransferResult) -> None:
+        """Is called with each `answer` before it is verified."""
+
     def _read_answer(
         self, pending: Pending[Result], connection: Connection, call: _Call, now: float
     ) -> proto.TransferResult | None:
@@ -247,6 +250,7 @@ class Dispatcher(Generic[Result]):
             connection.check_identity(proto.GetStatusResponse.FromString(get_response(call.future)))
         else:
             answer = proto.TransferResult.FromString(get_response(call.future))
+            self._observe_answer(connection, answer)
             if answer.HasField("expired"):
                 self._start_expiry_check(pending, connection, answer, now)
             return None if connection in pending.calls else answer

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from itertools import chain
 from statistics import median_high
 
+from ._delay_estimate import DelayEstimates
 from ._load_pauses import LoadPauses
 from ._pacer import Pacer, QueueState
 from ._send_window import SendWindow
@@ -76,6 +77,7 @@ class Router:
     ) -> None:
         self.lock = threading.Lock()
         self.window = SendWindow()
+        self.delay_estimates = DelayEstimates(validator_count)
         self.attempt_timeout_s = attempt_timeout_s
         self._delay_bound_s = delay_bound_s
         self._links = [_Link(Pacer(delay_bound_s)) for _ in range(validator_count)]

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from ._connection import Connection
 from ._dispatcher import Dispatcher, Pending
 from ._epoch_proof import EpochProver
+from ._proto import morrow_pb2 as proto
 from ._router import PREFERRED, Router
 from ._server_user import ServerUserError
 from .network import Parameters
@@ -18,9 +19,10 @@ _MIN_REMAINING_S = 1.0
 _OVERLOADED = Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
 
 
-def get_attempt_timeout_s(parameters: Parameters) -> float:
+def get_attempt_timeout_s(parameters: Parameters, delay_estimate_s: float = 0.0) -> float:
     """The wait for a proposal, six message delays between validators and two to the client."""
-    return (parameters.block_interval_ms + 8 * parameters.delay_bound_ms) / 1000
+    delay_ms = max(parameters.delay_bound_ms, 1000 * delay_estimate_s)
+    return (parameters.block_interval_ms + 8 * delay_ms) / 1000
 
 
 class SubmitDispatcher(Dispatcher[Outcome]):
@@ -40,11 +42,13 @@ class SubmitDispatcher(Dispatcher[Outcome]):
     def _update_timing(self) -> None:
         # Each tick serves the oldest transfers first. Between ticks, no new one may overtake them.
         self._is_window_full = False
-        parameters = self._epochs.membership.latest.parameters
-        self._attempt_timeout_s = get_attempt_timeout_s(parameters)
-        default_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * self._attempt_timeout_s)
+        latest = self._epochs.membership.latest
+        parameters, fault_count = latest.parameters, (len(latest.identities) - 1) // 3
+        default_s = max(_MIN_SUBMIT_TIMEOUT_S, 10 * get_attempt_timeout_s(parameters))
         self._timeout_s = self._requested_timeout_s or default_s
         with self._router.lock:
+            delay_s = self._router.delay_estimates.select_estimate_s(time.monotonic(), fault_count)
+            self._attempt_timeout_s = get_attempt_timeout_s(parameters, delay_s)
             self._router.set_timing(parameters.delay_bound_ms / 1000, self._attempt_timeout_s)
 
     def _start_request(self, pending: Pending[Outcome]) -> None:
@@ -64,6 +68,11 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         with self._router.lock:
             self._router.record_outcome()
             self._leave_window(pending)
+
+    def _observe_answer(self, connection: Connection, answer: proto.TransferResult) -> None:
+        position, estimate_s = self._connections.index(connection), answer.delay_estimate_ms / 1000
+        with self._router.lock:
+            self._router.delay_estimates.record_estimate(time.monotonic(), position, estimate_s)
 
     def _handle_call(self, pending: Pending[Outcome], connection: Connection) -> None:
         sent_at = pending.calls[connection].started_at

@@ -15,7 +15,7 @@ pub struct SubmitterConfig {
     pub trusted: Option<ValidatorIndex>,
     /// The time from a submission to the outcome `Unknown`.
     pub timeout: Duration,
-    /// The time after which a receipt is overdue.
+    /// The time after which a receipt is overdue. The validators' delay estimate extends it.
     pub attempt_timeout: Duration,
     /// The time without any message after which a validator is unresponsive. A driver that
     /// delivers no heartbeats sets `Duration::MAX`.
@@ -31,9 +31,7 @@ impl SubmitterConfig {
     /// Uses every validator, trusts none, and derives the timeouts from genesis.
     pub fn new(network: &Network) -> Self {
         let delay_bound = Duration::from_millis(network.parameters.delay_bound_ms);
-        // The wait for a proposal, six message delays between validators and two to the client.
-        let attempt_timeout =
-            Duration::from_millis(network.parameters.block_interval_ms) + 8 * delay_bound;
+        let attempt_timeout = compute_attempt_timeout(network, delay_bound);
         Self {
             validators: network.iter_validators().collect(),
             trusted: None,
@@ -52,4 +50,9 @@ impl SubmitterConfig {
             |index: &ValidatorIndex| hash_parts(&[&seed.to_le_bytes(), &index.0.to_le_bytes()]).0;
         self.validators.sort_by_cached_key(compute_rank);
     }
+}
+
+/// Returns the wait for a proposal, six message delays between validators and two to the client.
+pub(super) fn compute_attempt_timeout(network: &Network, delay: Duration) -> Duration {
+    Duration::from_millis(network.parameters.block_interval_ms) + 8 * delay
 }

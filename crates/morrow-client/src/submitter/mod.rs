@@ -8,6 +8,7 @@ mod answers;
 mod attribution;
 mod budget;
 mod config;
+mod delay_estimate;
 mod hedging;
 mod lag;
 mod link;
@@ -45,6 +46,11 @@ pub enum Input {
     Heartbeat {
         from: ValidatorIndex,
         is_ready: bool,
+    },
+    /// What replaces the delay bound in the timeouts of validator `from`.
+    DelayEstimate {
+        from: ValidatorIndex,
+        estimate: Duration,
     },
     /// The stream failed, so its submissions will get no answer.
     Disconnected(ValidatorIndex),
@@ -166,6 +172,9 @@ pub struct Submitter<C> {
     expiry_rule: ExpiryRule,
     /// By validator index. A validator outside the configuration stays disconnected.
     links: Vec<Link>,
+    delay_estimates: delay_estimate::DelayEstimates,
+    /// The message delay that `config.attempt_timeout` allows for. It is at least the delay bound.
+    delay_estimate: Duration,
     /// By tag. Tags ascend, so the first entry is the next to time out.
     pending: BTreeMap<u64, Box<Pending<C>>>,
     next_tag: u64,
@@ -236,6 +245,8 @@ impl<C> Submitter<C> {
         config.shuffle_validators(rand::random());
         let mut sibling = Self::with_verifier(self.network, self.verifier.clone(), config, now);
         sibling.next_tag = first_tag;
+        (sibling.delay_estimates, sibling.delay_estimate) =
+            (self.delay_estimates.clone(), self.delay_estimate);
         sibling.expiry_rule = self.expiry_rule;
         for index in &sibling.config.validators {
             let (link, source) = (
@@ -259,6 +270,7 @@ impl<C> Submitter<C> {
         self.config.attempt_timeout = defaults.attempt_timeout;
         self.config.silence_timeout = defaults.silence_timeout;
         let delay_bound = self.get_delay_bound();
+        self.delay_estimate = delay_bound;
         for link in &mut self.links {
             link.pacer = pacer::Pacer::new(delay_bound);
         }
@@ -308,6 +320,11 @@ impl<C> Submitter<C> {
             (link.position, link.last_received_at) = (position, Some(now));
         }
         Self {
+            delay_estimates: delay_estimate::DelayEstimates::new(
+                config.validators.len(),
+                network.get_honest_threshold() - 1,
+            ),
+            delay_estimate: delay_bound,
             expiry_rule: ExpiryRule::new(&network),
             network,
             config,
@@ -390,6 +407,7 @@ impl<C> Submitter<C> {
     pub fn handle(&mut self, now: Duration, input: Input) {
         match input {
             Input::Heartbeat { from, .. }
+            | Input::DelayEstimate { from, .. }
             | Input::Disconnected(from)
             | Input::Answer { from, .. }
             | Input::Expiry { from, .. }
@@ -404,7 +422,11 @@ impl<C> Submitter<C> {
                 self.is_blocked &= link.last_received_at.is_some();
                 (link.last_received_at, link.is_ready) = (Some(now), is_ready);
             }
+            Input::DelayEstimate { from, estimate } => {
+                self.delay_estimates.record_estimate(from, estimate)
+            }
             Input::Disconnected(validator) => {
+                self.delay_estimates.remove_estimate(validator);
                 self.links[validator.as_usize()].last_received_at = None;
                 self.retry_all(now, validator);
             }

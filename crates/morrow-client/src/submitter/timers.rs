@@ -12,6 +12,7 @@ use morrow_api::HEARTBEAT_INTERVAL;
 use morrow_types::ValidatorIndex;
 
 use super::Submitter;
+use super::config::compute_attempt_timeout;
 use super::link::{Attempt, Link};
 use crate::{Outcome, UnknownCause};
 
@@ -118,9 +119,19 @@ impl<C> Submitter<C> {
         (self.get_delay_bound() / 4).clamp(Duration::from_millis(5), HEARTBEAT_INTERVAL / 4)
     }
 
+    fn update_delay_estimate(&mut self) {
+        let estimate = (self.delay_estimates.select_estimate().unwrap_or_default())
+            .max(self.get_delay_bound());
+        let previous = std::mem::replace(&mut self.delay_estimate, estimate);
+        self.config.attempt_timeout = self.config.attempt_timeout
+            + compute_attempt_timeout(&self.network, estimate)
+            - compute_attempt_timeout(&self.network, previous);
+    }
+
     pub(super) fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.ticked_at);
         (self.ticked_at, self.is_blocked) = (now, false);
+        self.update_delay_estimate();
         self.update_group_size(now);
         self.budgets.add_time(elapsed);
         // A late tick shows a stall of the client, and no pause of its load.
@@ -136,7 +147,7 @@ impl<C> Submitter<C> {
                 *last_received_at = now.min(*last_received_at + elapsed);
             }
         }
-        let cutoff = now.saturating_sub(RECEIPT_SPREAD * self.get_delay_bound());
+        let cutoff = now.saturating_sub(RECEIPT_SPREAD * self.delay_estimate);
         self.frontier.confirm_receipts(cutoff);
         (self.late_frontier).confirm_receipts(now.saturating_sub(self.config.attempt_timeout));
         self.confirm_contested_receipts(now, cutoff);
@@ -232,7 +243,7 @@ impl<C> Submitter<C> {
         let margin = if is_delivering {
             STALE_FACTOR * timeout
         } else {
-            BACKLOG_MARGIN * self.get_delay_bound()
+            BACKLOG_MARGIN * self.delay_estimate
         };
         now >= sent_at + STALE_FACTOR * timeout
             && self.late_frontier.confirmed_sent_at > sent_at + margin
@@ -248,7 +259,7 @@ impl<C> Submitter<C> {
     ) -> RetryAction {
         let timeout = self.config.attempt_timeout;
         // A validator with a backlog has receipts in every block in which others have them.
-        let spread = RECEIPT_SPREAD * self.get_delay_bound();
+        let spread = RECEIPT_SPREAD * self.delay_estimate;
         let since_latest_block = now.saturating_sub(self.frontier.confirmed_received_at) + spread;
         let is_backlog = self.links[validator.as_usize()].has_backlog(
             now,
@@ -258,7 +269,7 @@ impl<C> Submitter<C> {
         // Waiting out the timeout could cost the resend one more block.
         let is_omitted = !is_backlog
             && self.lateness.has_spare_capacity()
-            && self.frontier.confirmed_sent_at > sent_at + OMISSION_MARGIN * self.get_delay_bound();
+            && self.frontier.confirmed_sent_at > sent_at + OMISSION_MARGIN * self.delay_estimate;
         if now < sent_at + timeout && !is_omitted {
             return RetryAction::Wait;
         }
@@ -275,7 +286,7 @@ impl<C> Submitter<C> {
             return RetryAction::Wait;
         }
         let margin = if is_backlog { BACKLOG_MARGIN } else { 1 };
-        if self.frontier.confirmed_sent_at > sent_at + margin * self.get_delay_bound() {
+        if self.frontier.confirmed_sent_at > sent_at + margin * self.delay_estimate {
             self.suspend(now, validator, sent_at, false);
             // While all others are full, a transfer would otherwise return to it before it is stale.
             if !is_backlog && self.pending[&tag].other_holders.contains(&validator) {

@@ -66,7 +66,11 @@ impl AttemptLog {
                     record(tag, *from, "receipt");
                 }
             }
-            Input::Heartbeat { .. } | Input::Disconnected(_) | Input::Epoch(_) | Input::Tick => {}
+            Input::Heartbeat { .. }
+            | Input::DelayEstimate { .. }
+            | Input::Disconnected(_)
+            | Input::Epoch(_)
+            | Input::Tick => {}
         }
     }
 

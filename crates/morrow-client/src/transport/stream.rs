@@ -207,7 +207,14 @@ impl SubmitStream {
                         .compare_generation(&self.connector, &heartbeat.generation))
                     .await?;
                     self.start_epoch_fetch(&mut epoch_fetches, heartbeat.epoch);
-                    vec![input]
+                    let estimate = Duration::from_millis(heartbeat.delay_estimate_ms.into());
+                    vec![
+                        input,
+                        Input::DelayEstimate {
+                            from: self.validator,
+                            estimate,
+                        },
+                    ]
                 }
                 _ if !is_identified => {
                     return Err("the stream did not start with a heartbeat".into());

@@ -99,7 +99,11 @@ impl<C> SubmitterGroup<C> {
                     );
                 }
             }
-            Input::Heartbeat { .. } | Input::Epoch(_) | Input::Disconnected(_) | Input::Tick => {
+            Input::Heartbeat { .. }
+            | Input::DelayEstimate { .. }
+            | Input::Epoch(_)
+            | Input::Disconnected(_)
+            | Input::Tick => {
                 for (preferred, member) in &mut self.members {
                     let is_idle = member.get_pending_count() == 0;
                     if !is_idle {

@@ -273,6 +273,34 @@ fn transfer_waits_for_a_reconnection() {
     assert_eq!(script.recipients, [5]);
 }
 
+/// Returns when a transfer goes to a second validator, if the first `slow_count` estimate 1 s.
+fn measure_failover_time(slow_count: u16) -> Duration {
+    let mut script = Script::new(|_| {});
+    for from in (0..slow_count).map(ValidatorIndex) {
+        script.handle(Input::DelayEstimate {
+            from,
+            estimate: Duration::from_secs(1),
+        });
+    }
+    script.submit_signed(START_UNIX_MS);
+    while script.recipients.len() == 1 {
+        script.now = script.submitter.get_deadline().unwrap();
+        script.handle(Input::Tick);
+    }
+    script.now
+}
+
+#[test]
+fn attempt_timeout_follows_the_delay_estimate_of_a_majority() {
+    let times = [0, 3, 4].map(measure_failover_time);
+    assert!(
+        times[0] == times[1]
+            && times[1] < Duration::from_secs(4)
+            && times[2] >= Duration::from_secs(9),
+        "times={times:?}"
+    );
+}
+
 #[test]
 fn unready_validator_is_avoided() {
     let mut script = Script::new(|_| {});

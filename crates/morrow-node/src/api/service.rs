@@ -45,9 +45,10 @@ impl Validator for Service {
         }
         let key = results.expired_keys.pop();
         let answer = take_single_answer(results).unwrap_or(Answer::Busy(BusyReason::Behind));
-        Ok(Response::new(
-            self.0.create_signer().encode_result(answer, key),
-        ))
+        Ok(Response::new(proto::TransferResult {
+            delay_estimate_ms: self.0.snapshot.get().status.delay_estimate_ms as u32,
+            ..self.0.create_signer().encode_result(answer, key)
+        }))
     }
 
     async fn submit_stream(

@@ -75,6 +75,7 @@ fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
         generation: Bytes::copy_from_slice(&api.network.generation.0),
         validator_index: api.own_sender.member.0.into(),
         is_ready: api.snapshot.get().is_ready(),
+        delay_estimate_ms: api.snapshot.get().status.delay_estimate_ms as u32,
     };
     heartbeat.into()
 }

@@ -1,5 +1,7 @@
 //! Samples the validators' disks and statuses for the checkers and the report.
 
+use std::time::Duration;
+
 use super::World;
 use super::lanes::index_by_lane;
 use crate::check::Observation;
@@ -9,7 +11,14 @@ impl World<'_, '_> {
     /// Takes the sample that stands for `interval`.
     pub(super) fn sample_validators(&mut self, interval: Micros) {
         let honest_count = self.list_honest_members().len();
-        let (observations, checkers) = (self.observe_validators(), &mut self.checkers);
+        let observations = self.observe_validators();
+        for Observation { status, .. } in &observations {
+            self.announce_delay_estimate(
+                status.index.to_address(),
+                Duration::from_millis(status.delay_estimate_ms),
+            );
+        }
+        let checkers = &mut self.checkers;
         let is_stable = checkers.views.first_stable_view.is_some();
         (checkers.lists).check_sample(self.now, is_stable, &observations, &mut checkers.violations);
         checkers.signals.check_sample(

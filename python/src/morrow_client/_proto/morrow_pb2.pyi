@@ -113,6 +113,9 @@ class TransferResult(_message.Message):
     PRUNED_FIELD_NUMBER: _builtins.int
     NOT_YET_KNOWN_FIELD_NUMBER: _builtins.int
     EXPIRIES_FIELD_NUMBER: _builtins.int
+    DELAY_ESTIMATE_MS_FIELD_NUMBER: _builtins.int
+    delay_estimate_ms: _builtins.int
+    """In the response to Submit, the same value as in Heartbeat."""
     @_builtins.property
     def receipt(self) -> Global___Receipt:
         """The transfer is final and durable. A retry gets the original receipt, whose transfer may
@@ -158,10 +161,11 @@ class TransferResult(_message.Message):
         pruned: Global___Pruned | None = ...,
         not_yet_known: Global___NotYetKnown | None = ...,
         expiries: Global___SignedExpiries | None = ...,
+        delay_estimate_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["busy", b"busy", "conflict", b"conflict", "expired", b"expired", "expiries", b"expiries", "invalid", b"invalid", "not_yet_known", b"not_yet_known", "pruned", b"pruned", "receipt", b"receipt", "result", b"result"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["busy", b"busy", "conflict", b"conflict", "expired", b"expired", "expiries", b"expiries", "invalid", b"invalid", "not_yet_known", b"not_yet_known", "pruned", b"pruned", "receipt", b"receipt", "result", b"result"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["busy", b"busy", "conflict", b"conflict", "delay_estimate_ms", b"delay_estimate_ms", "expired", b"expired", "expiries", b"expiries", "invalid", b"invalid", "not_yet_known", b"not_yet_known", "pruned", b"pruned", "receipt", b"receipt", "result", b"result"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_result: _TypeAlias = _typing.Literal["receipt", "conflict", "expired", "invalid", "busy", "pruned", "not_yet_known"]  # noqa: Y015
     _WhichOneofArgType_result: _TypeAlias = _typing.Literal["result", b"result"]  # noqa: Y015
@@ -494,6 +498,7 @@ class Heartbeat(_message.Message):
     IS_READY_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     GENERATION_FIELD_NUMBER: _builtins.int
+    DELAY_ESTIMATE_MS_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -504,6 +509,10 @@ class Heartbeat(_message.Message):
     """The validator's epoch."""
     generation: _builtins.bytes
     """The id of its generation. Empty before release 0.5.0, which means `network_id`."""
+    delay_estimate_ms: _builtins.int
+    """What replaces the delay bound in the validator's timeouts, or 0 if it does not measure that. A
+    receipt takes up to a block interval and eight such delays. Use the median of the validators.
+    """
     def __init__(
         self,
         *,
@@ -512,10 +521,11 @@ class Heartbeat(_message.Message):
         is_ready: _builtins.bool = ...,
         epoch: _builtins.int = ...,
         generation: _builtins.bytes = ...,
+        delay_estimate_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["epoch", b"epoch", "generation", b"generation", "is_ready", b"is_ready", "network_id", b"network_id", "validator_index", b"validator_index"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["delay_estimate_ms", b"delay_estimate_ms", "epoch", b"epoch", "generation", b"generation", "is_ready", b"is_ready", "network_id", b"network_id", "validator_index", b"validator_index"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -912,7 +922,7 @@ class GetStatusResponse(_message.Message):
     mode: _builtins.str
     """How often the validator expects a block: "normal", "short-interval" or "overloaded"."""
     backoff_ms: _builtins.int
-    """What its timeouts add because the machine is short of CPU time."""
+    """What its delay estimate adds to the view timeout, because a quorum is slower than the delay bound."""
     upload_bytes_per_second: _builtins.int
     """The data budget of all lanes together. It also limits the upload of answers to peers."""
     epoch: _builtins.int

@@ -227,6 +227,7 @@ impl MockValidator {
     fn create_heartbeat(&self) -> proto::Heartbeat {
         let ClaimSigner { network, epoch, .. } = self.create_signer();
         proto::Heartbeat {
+            delay_estimate_ms: 0,
             epoch,
             generation: network.generation.0.to_vec().into(),
             network_id: network.id.0.to_vec().into(),
