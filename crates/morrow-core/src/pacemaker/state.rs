@@ -347,9 +347,10 @@ impl Pacemaker {
         self.times.started_at = None;
     }
 
-    /// Polls the wait before rank 0.
+    /// Polls the wait before rank 0. It uses Δ, because a validator with a higher delay estimate would
+    /// otherwise still wait while its peers close the ranks that need its endorsement.
     pub fn poll_guard_start(&self, io: &mut Context) -> bool {
-        let start_at = self.times.entered_at + self.get_delay(io, self.timing.guard_start_delay);
+        let start_at = self.times.entered_at + io.get_delay(self.timing.guard_start_delay);
         self.get_age() <= GUARD_AGE || io.poll_timer(Timer::RankTimeout, start_at)
     }
 

@@ -1,0 +1,131 @@
+//! Hostile validators that steer the delay estimates of honest ones. Δ is 100 ms.
+
+use std::sync::Arc;
+
+use morrow_core::GUARD_AGE;
+use morrow_types::{HealthClaim, Message, Subject};
+
+use crate::cluster::Cluster;
+
+/// The claim lasts while the filter drops the health messages of `from`.
+fn claim_max_delay(cluster: &mut Cluster, from: usize, to: usize) {
+    let claim = cluster.get_status(to).peers[from].claim.clone().unwrap();
+    let query = Message::HealthQuery {
+        claim: Arc::new(HealthClaim {
+            processing_delay_ms: u32::MAX,
+            ..HealthClaim::clone(&claim)
+        }),
+        sent_at_ns: 0,
+    };
+    cluster.inject(from, to, query);
+}
+
+/// Returns whether a hostile validator that only helps turns to fail sends `message`.
+fn is_sent_by_attacker(message: &Message) -> bool {
+    match message {
+        Message::Vote(vote) => {
+            matches!(
+                vote.subject,
+                Subject::Nullify { .. } | Subject::Close { .. }
+            )
+        }
+        Message::Ready(_) | Message::Heartbeat(_) | Message::Certificate(_) => true,
+        _ => false,
+    }
+}
+
+/// The first quorum of validators is honest. Drops each message for which `is_lost(from, to, message)`.
+fn set_attack_filter(cluster: &mut Cluster, is_lost: fn(usize, usize, &Message) -> bool) {
+    let quorum = cluster.network.quorum;
+    cluster.set_filter(move |from, to, message| {
+        // Without proposals, the attackers complete no certificate for a block.
+        let is_ignored =
+            to >= quorum && matches!(message, Message::Propose { .. } | Message::Repropose { .. });
+        !is_ignored
+            && !is_lost(from, to, message)
+            && (from < quorum || is_sent_by_attacker(message))
+    });
+}
+
+/// Starts an outage in which one hostile validator claims the longest delay to the first `victim_count`.
+fn start_outage(
+    cluster: &mut Cluster,
+    victim_count: usize,
+    is_lost: fn(usize, usize, &Message) -> bool,
+) {
+    set_attack_filter(cluster, is_lost);
+    // Its true claims must arrive first.
+    cluster.run_for(20);
+    let attacker = cluster.network.quorum;
+    (0..victim_count).for_each(|to| claim_max_delay(cluster, attacker, to));
+}
+
+/// Ends the outage, and returns the milliseconds until validator 1 has finalized another block.
+fn measure_recovery_ms(cluster: &mut Cluster) -> u128 {
+    set_attack_filter(cluster, |_, _, _| false);
+    let (healed_at, height) = (
+        cluster.get_now().monotonic,
+        cluster.get_status(1).finalized_height,
+    );
+    cluster.run_until(|cluster| cluster.get_status(1).finalized_height > height);
+    (cluster.get_now().monotonic - healed_at).as_millis()
+}
+
+#[test]
+fn one_raised_estimate_fails_no_guarded_view() {
+    for validator_count in [4, 7, 10] {
+        for warmup_ms in [4500, 5500, 6500] {
+            let mut cluster = Cluster::start_all(validator_count);
+            cluster.run_for(warmup_ms);
+            let view = cluster.get_status(1).view.plus(GUARD_AGE);
+            start_outage(&mut cluster, 1, |_, _, message| {
+                matches!(message, Message::Propose { .. })
+            });
+            cluster.run_until(|cluster| cluster.get_status(1).view == view);
+            let estimates_ms = [0, 1].map(|index| cluster.get_status(index).delay_estimate_ms);
+            assert!(
+                estimates_ms[0] > 5 * estimates_ms[1],
+                "estimates_ms={estimates_ms:?}"
+            );
+            let recovery_ms = measure_recovery_ms(&mut cluster);
+            assert_eq!(
+                cluster.get_status(1).view,
+                view.plus(1),
+                "validator_count={validator_count} warmup_ms={warmup_ms} recovery_ms={recovery_ms}"
+            );
+        }
+    }
+}
+
+/// Cuts off validator 0 of 7 for 9 s, at 12 different views. Returns the times until the next block.
+fn measure_recoveries_from_a_partition(victim_count: usize) -> Vec<u128> {
+    let measure_recovery = |warmup_ms| {
+        let mut cluster = Cluster::start_all(7);
+        cluster.run_for(warmup_ms);
+        start_outage(&mut cluster, victim_count, |from, to, _| {
+            from == 0 || to == 0
+        });
+        cluster.run_for(9000);
+        measure_recovery_ms(&mut cluster)
+    };
+    (4500..16_000).step_by(1000).map(measure_recovery).collect()
+}
+
+#[test]
+fn block_follows_a_partition_with_failed_turns_within_five_seconds() {
+    let times_ms = measure_recoveries_from_a_partition(0);
+    assert!(
+        times_ms.iter().all(|time| *time < 5000),
+        "times_ms={times_ms:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_false_claim_during_a_partition_does_not_delay_the_recovery() {
+    let times_ms = measure_recoveries_from_a_partition(5);
+    assert!(
+        times_ms.iter().all(|time| *time < 5000),
+        "known issue: times_ms={times_ms:?}"
+    );
+}
