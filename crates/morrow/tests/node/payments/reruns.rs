@@ -1,7 +1,5 @@
 //! Files that are cut, interrupted, rewritten or recurring.
 
-use std::process::Stdio;
-
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -111,26 +109,6 @@ fn later_creation_time_is_refused_until_the_earlier_file_is_finished_or_abandone
     for rerun in reruns {
         assert_eq!(network.run_json(&rerun)[0]["is_recorded"], false);
     }
-}
-
-/// All commands pass their first check while they wait for block time to reach the creation time.
-#[test]
-fn concurrent_rewritings_on_one_state_file_pay_once() {
-    let network = TestNetwork::start(&[]);
-    let account = Account::generate(&network, "bank");
-    let created = morrow_payments::Timestamp(morrow_client::get_unix_ms() + 2000).to_string();
-    let children = ["a", "b", "c", "d", "e", "f"].map(|reference| {
-        let line = account.write_equal_rows(&network, &[reference]);
-        let mut command = network.create_client_command(&line.replace(CREATED, &created));
-        command
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap()
-    });
-    let statuses = children.map(|mut child| child.wait().unwrap());
-    account.assert_paid(&network, [1]);
-    assert_eq!(statuses.iter().filter(|it| it.success()).count(), 1);
 }
 
 #[test]

@@ -8,7 +8,8 @@ use futures::FutureExt;
 use morrow_client::Client;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_payments::{
-    Order, Origin, Payer, PayerConfig, Payment, PaymentStatus, ReferenceState, Refusal, StateFile,
+    FilePayment, Order, Origin, Payer, PayerConfig, Payment, PaymentStatus, ReferenceState,
+    Refusal, StateFile, Timestamp,
 };
 use rustix::process::Signal;
 use tokio::time::timeout;
@@ -176,4 +177,38 @@ async fn default_timeout_follows_the_latest_epoch() {
     crate::support::wait_until("the timeout is ten attempts of 10.8 s", || {
         payer.get_timeout() == Duration::from_secs(108)
     });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rewriting_that_is_paid_after_the_check_of_a_file_still_refuses_its_row() {
+    let network = TestNetwork::start(&[]);
+    let (payer, created) = (
+        create_payer(&network, network.create_client()),
+        Timestamp(0),
+    );
+    let mut files = Vec::new();
+    for index in 1..=2 {
+        let row = Order {
+            origin: Origin::File { created },
+            ..create_order(index, 1)[0].clone()
+        };
+        files.push(
+            FilePayment::check_file(&payer, vec![[row].into()], created)
+                .await
+                .unwrap(),
+        );
+    }
+    let mut statuses = Vec::new();
+    for file in files {
+        assert!(file.is_payable());
+        statuses.extend(file.pay_chunk(&file.get_chunks()[0]).await.unwrap());
+    }
+    let [first, second] = &statuses[..] else {
+        panic!("{statuses:?}")
+    };
+    assert!(matches!(first, PaymentStatus::Paid { .. }), "{first:?}");
+    assert!(
+        matches!(second, PaymentStatus::Refused(Refusal::EqualPayment { .. })),
+        "{second:?}"
+    );
 }
