@@ -99,13 +99,13 @@ impl<'a> FilePayment<'a> {
     /// Checks the rows in `chunks`, and sends nothing. Each row's origin must have `created`.
     pub async fn check_file(
         payer: &'a Payer,
-        chunks: Vec<Arc<[Order]>>,
+        chunks: impl IntoIterator<Item = Result<Arc<[Order]>>>,
         created: Timestamp,
     ) -> Result<Self> {
         let (state_file, started_at) = (payer.get_state_file(), Instant::now());
-        let (mut checked, mut row_tags) = (Vec::new(), HashSet::new());
-        row_tags.reserve(chunks.iter().map(|orders| orders.len()).sum());
+        let (mut checked, mut row_tags) = (Vec::new(), Vec::new());
         for orders in chunks {
+            let orders = orders?;
             let (mut statuses, tags) = payer
                 .run_check(orders.clone(), started_at)
                 .await?
@@ -116,10 +116,17 @@ impl<'a> FilePayment<'a> {
             row_tags.extend(tags);
             checked.push(Chunk { orders, statuses });
         }
+        let has_open_rows = checked
+            .iter()
+            .any(|it| it.iter_open_orders().next().is_some());
+        // Nothing searches the tags of a finished file, and hashing them would slow its rerun.
+        if !has_open_rows && !has_unfinished_files(payer).await? {
+            row_tags = Vec::new();
+        }
         let guard = FileGuard {
             rule: FileRule::new(
                 created,
-                row_tags,
+                HashSet::from_iter(row_tags),
                 checked.iter().flat_map(Chunk::iter_open_orders),
             ),
             next_row_id: state_file.execute(|it| Ok(it.get_next_row_id())).await?,
@@ -129,7 +136,7 @@ impl<'a> FilePayment<'a> {
             chunks: checked,
             guard: SharedFileGuard(Arc::new(guard.into())),
         };
-        if file.is_payable() && file.iter_rows().any(|(_, status)| status.is_none()) {
+        if has_open_rows && file.is_payable() {
             file.check_unpaid_rows(created).await?;
         }
         Ok(file)
@@ -207,4 +214,13 @@ impl<'a> FilePayment<'a> {
         }
         Ok(())
     }
+}
+
+async fn has_unfinished_files(payer: &Payer) -> Result<bool> {
+    for state_file in payer.iter_state_files() {
+        if !state_file.list_unfinished_files().await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

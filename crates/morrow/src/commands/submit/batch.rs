@@ -54,7 +54,7 @@ struct Report {
 }
 
 /// Sends nothing unless every row passes its check.
-pub async fn pay_file(payer: &Payer, file: OrderFile, is_json: bool) -> Result<()> {
+pub async fn pay_file(payer: &Payer, mut file: OrderFile, is_json: bool) -> Result<()> {
     let mut report = Report {
         sender: payer.get_state_file().get_sender(),
         is_json,
@@ -65,7 +65,8 @@ pub async fn pay_file(payer: &Payer, file: OrderFile, is_json: bool) -> Result<(
         output_result: Ok(()),
         progress_at: Instant::now() + PROGRESS_INTERVAL,
     };
-    let payment = &FilePayment::check_file(payer, file.chunks, file.created).await?;
+    let created = file.created;
+    let payment = &FilePayment::check_file(payer, &mut file, created).await?;
     if let Some(refusal) = describe_refusals(payment) {
         for chunk in payment.get_chunks() {
             report.add_rows(chunk.iter_rows().filter_map(select_refused_row));
@@ -106,8 +107,9 @@ pub async fn pay_file(payer: &Payer, file: OrderFile, is_json: bool) -> Result<(
 }
 
 /// Makes every check of [`pay_file`], and sends nothing.
-pub async fn rehearse_file(payer: &Payer, file: OrderFile, is_json: bool) -> Result<()> {
-    let payment = FilePayment::check_file(payer, file.chunks, file.created).await?;
+pub async fn rehearse_file(payer: &Payer, mut file: OrderFile, is_json: bool) -> Result<()> {
+    let created = file.created;
+    let payment = FilePayment::check_file(payer, &mut file, created).await?;
     let statuses = payment.iter_rows().filter_map(|(_, status)| status);
     let result = DryRunResult {
         totals: file.totals,

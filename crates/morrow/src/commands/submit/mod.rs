@@ -63,10 +63,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     async fn submit_file(&self, path: &Path, key: AccountKey) -> Result<()> {
-        let file = self
-            .file
-            .read_orders(path, &self.allow_repeat)
-            .context("nothing was submitted")?;
+        let file = self.file.open_file(path, &self.allow_repeat)?;
         // State files of format version 1 are beside their CSV file.
         let sibling_path = path.with_added_extension("state");
         ensure!(

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::hash_parts;
@@ -18,7 +18,7 @@ const MAX_ROW_COUNT: usize = 10_000_000;
 /// The rows that are recorded, signed and sent together.
 const ROWS_PER_CHUNK: usize = 4096;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "A file of transfers")]
 #[group(conflicts_with = "TransferArguments")]
 pub struct FileArguments {
@@ -42,20 +42,71 @@ pub struct FileArguments {
     pub dry_run: bool,
 }
 
-/// A whole file whose rows are well-formed.
+enum FilePart {
+    Rows(Arc<[Order]>),
+    /// The whole file is well-formed, and has the expected totals.
+    End(ControlTotals),
+}
+
+/// Iterates over the chunks of a file, which another thread reads while the earlier ones are checked.
 pub struct OrderFile {
     pub created: Timestamp,
-    pub chunks: Vec<Arc<[Order]>>,
+    /// Empty until the iteration has ended.
     pub totals: ControlTotals,
+    first_part: Option<FilePart>,
+    parts: mpsc::Receiver<Result<FilePart>>,
+}
+
+impl Iterator for OrderFile {
+    type Item = Result<Arc<[Order]>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        match self
+            .first_part
+            .take()
+            .map_or_else(|| self.parts.recv()?, Ok)
+        {
+            Ok(FilePart::Rows(orders)) => Some(Ok(orders)),
+            Ok(FilePart::End(totals)) => {
+                self.totals = totals;
+                None
+            }
+            Err(error) => Some(Err(error)),
+        }
+    }
 }
 
 impl FileArguments {
-    /// `allowed_repeats` are the values of `--allow-repeat`.
-    pub fn read_orders(&self, path: &Path, allowed_repeats: &[Reference]) -> Result<OrderFile> {
+    /// `allowed_repeats` are the values of `--allow-repeat`. It waits for the first chunk, so that most
+    /// errors are reported without a network.
+    pub fn open_file(&self, path: &Path, allowed_repeats: &[Reference]) -> Result<OrderFile> {
         let created = self.created.context("--created is required")?;
+        let (arguments, path, allowed_repeats) =
+            (self.clone(), path.to_owned(), allowed_repeats.to_vec());
+        let (sender, parts) = mpsc::channel();
+        // The receiver is gone only if the command has failed.
+        std::thread::spawn(move || {
+            let send_rows = |orders| drop(sender.send(Ok(FilePart::Rows(orders))));
+            let result = arguments.read_orders(&path, created, &allowed_repeats, send_rows);
+            drop(sender.send(result.map(FilePart::End).context("nothing was submitted")));
+        });
+        Ok(OrderFile {
+            created,
+            totals: ControlTotals::default(),
+            first_part: Some(parts.recv()??),
+            parts,
+        })
+    }
+
+    fn read_orders(
+        &self,
+        path: &Path,
+        created: Timestamp,
+        allowed_repeats: &[Reference],
+        send_rows: impl Fn(Arc<[Order]>),
+    ) -> Result<ControlTotals> {
         let allowed_repeats = HashSet::<_>::from_iter(allowed_repeats);
-        let (mut chunks, mut orders, mut totals) =
-            (Vec::new(), Vec::new(), ControlTotals::default());
+        let (mut orders, mut totals) = (Vec::new(), ControlTotals::default());
         let mut references = HashSet::new();
         let required = ["reference", "receiver", "amount|decimal_amount", "currency"];
         read_table(path, &required, &["memo"], |row| {
@@ -74,19 +125,17 @@ impl FileArguments {
                 payment,
             });
             if orders.len() == ROWS_PER_CHUNK {
-                chunks.push(orders.drain(..).collect());
+                send_rows(orders.drain(..).collect());
             }
             Ok(())
         })?;
         ensure!(totals.row_count > 0, "{} has no rows", path.display());
-        chunks.extend((!orders.is_empty()).then(|| orders.into()));
         totals.check_count(self.expected_count)?;
         totals.check_totals(&self.expected_total)?;
-        Ok(OrderFile {
-            created,
-            chunks,
-            totals,
-        })
+        if !orders.is_empty() {
+            send_rows(orders.into());
+        }
+        Ok(totals)
     }
 
     /// Totals expose a cut amount, and a cut receiver or currency is malformed. Nothing exposes cut text.

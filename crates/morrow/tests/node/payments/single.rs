@@ -193,7 +193,7 @@ async fn rewriting_that_is_paid_after_the_check_of_a_file_still_refuses_its_row(
             ..create_order(index, 1)[0].clone()
         };
         files.push(
-            FilePayment::check_file(&payer, vec![[row].into()], created)
+            FilePayment::check_file(&payer, [Ok([row].into())], created)
                 .await
                 .unwrap(),
         );
