@@ -1,0 +1,31 @@
+# Replacing an account's key
+
+## The problem
+
+Ids derive from the key, and the network removes duplicates for each sender. A new key therefore paid every repeated reference again, and was refused the old state file.
+
+## Options (reasoned; only the last was built)
+
+| Option | Verdict |
+|---|---|
+| Copy the old references into the new state file | A rebuild from the log loses them, and a payment that is known only from the log has no text. |
+| Give the new key the old key's tag secret | Telling two spellings apart needs the old signing key, and every table would need a sender. |
+| Consult the old state file, without a cutover | Both keys can find a reference unpaid at the same moment. |
+| **Consult it, with a cutover in both key files** | Chosen. Restores, pruning, archives and generations work for a predecessor as for any key. |
+
+It costs one more transaction for each request and predecessor, and the old secret must stay on disk.
+
+## Details that the plan lacked
+
+- A derived id is valid for its whole slot. With an arbitrary cutover, neither key could pay for up to 330 s. The cutover is therefore rounded up to the old key's next slot.
+- A running gateway has already read its key file. So the cutover is also in the state file, which every transaction reads. It is chosen in such a transaction, after any slot whose ids may be signed.
+- Two successors would not know of each other. The state file keeps the successor too, so a stale copy of the key file cannot get a second one.
+- After the cutover, the old gateway must not answer 404, because the successor may have paid. It answers 503, and 504 to a payment.
+- A user's own `--id` is in no state file. Its expiry assigns it to exactly one of the keys, in Rust and in Python. An id that was signed before the rotation and is still valid at the cutover escapes that,
+  so a program with its own ids needs a cutover at least one lifetime ahead.
+- Only a key in a rotation has format 2. Earlier releases refuse it, which they must, and still read every other key.
+
+A test sends a new reference to both gateways every 40 ms across the cutover, and finds each once in the log. It fails if the old key ignores the cutover.
+
+Another machine that never gets the updated key file goes on paying. No client can prevent that, because the network revokes no account key. The successor keeps following the old key's transfers, so
+it repeats none that it has seen.
