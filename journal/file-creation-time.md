@@ -48,7 +48,15 @@ With an optimized debug build on four busy cores, a million took about 3.7 s.
 A converted row has only its slot, and is refused if that contains the creation time. The conversion works in place and does not read the receipts. It lists the rows from the old index, because
 only that proves that none is missing. A million rows took 6.0 s in that build. The file grew from 126 to 254 MiB, of which later payments reuse the freed part.
 
-MEASUREMENTS
+`scripts/measure-payments` ran alternately on release builds, on an otherwise idle machine with 32 cores:
+
+| A million rows | 0.4.0 | This rule |
+|---|---|---|
+| First run, s | 24.1, 30.0, 26.6 | 21.0, 22.6, 23.6 |
+| Rerun, s | 1.4, 1.4, 1.9 | 4.2, 4.5, 4.0 |
+| State file, MiB | 126 | 188 |
+
+The slow rerun was my simplification: I read the whole file before checking any row. The reader has its own thread again.
 
 ## Cut files
 

@@ -45,6 +45,15 @@ impl Decision {
         }
     }
 
+    /// Returns whether the caller learns of a recorded payment, as its own or in a conflict.
+    pub fn reports_payment(&self) -> bool {
+        match self {
+            Self::Paid(_) => true,
+            Self::Refused { refusal, .. } => refusal.get_settlement().is_some(),
+            _ => false,
+        }
+    }
+
     /// Applies `policy` unless the state file has a payment or an attempt of `order`.
     pub fn apply_policy(self, order: &Order, policy: &PaymentPolicy) -> Self {
         if matches!(

@@ -131,7 +131,7 @@ impl<'a> PaymentRun<'a> {
             && output
                 .decisions
                 .iter()
-                .any(|it| matches!(it.1, Decision::Paid(_)))
+                .any(|(_, decision)| decision.reports_payment())
             && let Err(error) = self.log.check_recorded_payments().await
         {
             let error = error.downcast::<UncomparedStateFile>()?;

@@ -55,6 +55,8 @@ struct Report {
 
 /// Sends nothing unless every row passes its check.
 pub async fn pay_file(payer: &Payer, mut file: OrderFile, is_json: bool) -> Result<()> {
+    let created = file.created;
+    let payment = &FilePayment::check_file(payer, &mut file, created).await?;
     let mut report = Report {
         sender: payer.get_state_file().get_sender(),
         is_json,
@@ -65,8 +67,6 @@ pub async fn pay_file(payer: &Payer, mut file: OrderFile, is_json: bool) -> Resu
         output_result: Ok(()),
         progress_at: Instant::now() + PROGRESS_INTERVAL,
     };
-    let created = file.created;
-    let payment = &FilePayment::check_file(payer, &mut file, created).await?;
     if let Some(refusal) = describe_refusals(payment) {
         for chunk in payment.get_chunks() {
             report.add_rows(chunk.iter_rows().filter_map(select_refused_row));

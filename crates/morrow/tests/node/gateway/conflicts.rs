@@ -45,3 +45,21 @@ fn conflict_with_an_attempt_is_pending() {
     assert_eq!(conflict["reference_status"], "pending");
     assert_eq!(conflict["differing_fields"], json!(["amount"]));
 }
+
+/// The network may have lost the payment while the gateway was down.
+#[test]
+fn conflict_claims_no_payment_that_a_repeat_would_not_get() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    GatewayProcess::start(&network, &account, "")
+        .client
+        .pay_until_acknowledged(1..=1);
+    for index in 0..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "--timeout 2");
+    assert_eq!(
+        [2, 1].map(|amount| gateway.client.pay_reference("r1", amount).0),
+        [504; 2]
+    );
+}
