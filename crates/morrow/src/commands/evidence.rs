@@ -69,7 +69,8 @@ struct EvidenceVerifier {
     network: Network,
     genesis: Configuration,
     group_verifier: LogVerifier,
-    keys_by_epoch: BTreeMap<u64, KeySet<Bls>>,
+    /// By the digest of the configuration, because retired shares can certify a second one for an epoch.
+    key_sets: BTreeMap<Digest, KeySet<Bls>>,
 }
 
 impl EvidenceVerifier {
@@ -79,7 +80,7 @@ impl EvidenceVerifier {
             network: genesis.to_network(),
             genesis: Configuration::from_genesis(&genesis),
             group_verifier,
-            keys_by_epoch: BTreeMap::new(),
+            key_sets: BTreeMap::new(),
         })
     }
 
@@ -90,11 +91,13 @@ impl EvidenceVerifier {
         handover: Option<&Arc<Handover>>,
     ) -> Result<(Record, EpochMember)> {
         if let Some(handover) = handover {
+            // The genesis file may lack the key that has certified it.
+            self.group_verifier.add_handover(handover)?;
             handover.verify(&self.network, &self.group_verifier)?;
         }
-        let Configuration { change, threshold } =
+        let configuration @ Configuration { change, threshold } =
             handover.map_or(&self.genesis, |handover| &handover.configuration);
-        let keys = match self.keys_by_epoch.entry(change.epoch) {
+        let keys = match self.key_sets.entry(configuration.compute_digest()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry
                 .insert(KeySet::new(threshold, &change.get_identities())?.with_epoch(change.epoch)),

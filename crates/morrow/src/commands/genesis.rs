@@ -1,10 +1,10 @@
 //! `morrow genesis`.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{join_all, select_ok};
-use morrow_client::{Client, ClientConfig, Connector};
+use morrow_client::{Client, ClientConfig, Connector, check_generation_id, is_recent};
 use morrow_crypto::Digest;
-use morrow_types::Genesis;
+use morrow_types::{Genesis, TrustTable, get_fault_count};
 use serde_json::json;
 
 use crate::client::connection::ConnectionArguments;
@@ -51,13 +51,24 @@ pub fn run(arguments: Arguments) -> Result<()> {
         };
         add_keys(genesis, connectors).await
     });
-    let updated = updated.with_context(|| format!("{} was not changed", path.display()))?;
+    let (updated, is_current) =
+        updated.with_context(|| format!("{} was not changed", path.display()))?;
     let (table, has_changed) = (updated.to_trust_table()?, updated != current);
     if has_changed {
         morrow_ceremony::replace_genesis_file(&path, &updated)
             .with_context(|| format!("cannot replace {}", path.display()))?;
     }
     let (row, kept_height) = (table.get_last_row(), table.get_kept_height());
+    if !is_current {
+        let message = format!(
+            "{} has the group key of epoch {}, but may lack later ones, because no listed node has a recent block. Update the node list, or repeat this command once the network runs",
+            path.display(),
+            row.epoch
+        );
+        // A generation can be accepted before its first block.
+        ensure!(arguments.accept_generation.is_some(), message);
+        tracing::warn!("{message}");
+    }
     if arguments.json {
         return print_json(&json!({
             "has_changed": has_changed,
@@ -143,8 +154,16 @@ async fn fetch_generations(
     bail!("{} does not have it", connector.get_url())
 }
 
+/// What one node proves and reports.
+struct NodeKeys {
+    table: TrustTable,
+    is_ready: bool,
+    has_recent_block: bool,
+}
+
 /// Asks every node separately, so that a second chain of keys is noticed whichever answers first.
-async fn add_keys(genesis: Genesis, connectors: Vec<Connector>) -> Result<Genesis> {
+/// Also returns whether the last key is current, which a departed or lagging member cannot show.
+async fn add_keys(genesis: Genesis, connectors: Vec<Connector>) -> Result<(Genesis, bool)> {
     let (network, verifier) = (genesis.to_network(), genesis.create_verifier()?);
     let fetch_table = async |connector: &Connector| {
         let verifier = verifier.clone();
@@ -155,12 +174,20 @@ async fn add_keys(genesis: Genesis, connectors: Vec<Connector>) -> Result<Genesi
             connector.get_url(),
             network.id
         );
+        check_generation_id(&status.generation, &network)
+            .map_err(|reason| anyhow!("{}: {reason}", connector.get_url()))?;
         connector.get_handover(None, &network, &verifier).await?;
-        Ok(verifier.get_table())
+        let header = connector.fetch_header(None, &network, &verifier).await;
+        Ok(NodeKeys {
+            table: verifier.get_table(),
+            is_ready: status.is_ready,
+            has_recent_block: header.is_ok_and(|it| is_recent(&network, &it)),
+        })
     };
     let results = join_all(connectors.iter().map(fetch_table)).await;
-    for table in results.iter().flatten() {
-        (verifier.merge_table(table))
+    let answers = Vec::from_iter(results.iter().flatten());
+    for answer in &answers {
+        (verifier.merge_table(&answer.table))
             .context("the nodes prove different group keys, so retired shares have been misused")?;
     }
     let genesis = genesis.with_trust_table(&verifier.get_table());
@@ -174,9 +201,9 @@ async fn add_keys(genesis: Genesis, connectors: Vec<Connector>) -> Result<Genesi
     for error in results.iter().filter_map(|it| it.as_ref().err()) {
         tracing::warn!("{error:#}");
     }
-    ensure!(
-        results.iter().any(Result::is_ok),
-        "no node has proven its latest epoch"
-    );
-    Ok(genesis)
+    ensure!(!answers.is_empty(), "no node has proven its latest epoch");
+    // Readiness decides if the local clock is wrong.
+    let is_current = answers.iter().any(|it| it.has_recent_block)
+        || answers.iter().filter(|it| it.is_ready).count() > get_fault_count(results.len());
+    Ok((genesis, is_current))
 }

@@ -152,3 +152,39 @@ fn online_readers_learn_new_group_keys_and_an_offline_verifier_needs_an_update()
     network.run_json(&verify);
     assert!(network.read_file("previous.json") == network.read_file("genesis.json"));
 }
+
+#[test]
+fn genesis_update_fails_if_only_a_member_that_missed_the_change_answers() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_script("cp genesis.json previous.json");
+    network.stop_validator(3, Signal::TERM);
+    network.read_output("reconfigure rehearse --directory .");
+    (0..3).for_each(|index| _ = network.stop_validator(index, Signal::TERM));
+    network.spawn(3, network.create_validator_command(3));
+    wait_until("validator 3 answers", || {
+        let output = network.run_client("status --directory . --validator 3");
+        !output.stdout.is_empty()
+    });
+    assert_failure(&network.run_client(UPDATE), 1, "may lack later ones");
+}
+
+#[cfg(feature = "simulation")]
+#[test]
+fn evidence_under_a_later_key_needs_no_updated_genesis_file() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_script("cp genesis.json previous.json");
+    for _ in 0..2 {
+        network.read_output("reconfigure rehearse --directory .");
+    }
+    network.wait_until_only_current_secrets_remain(3);
+    network.stop_validator(3, Signal::TERM);
+    let attack = "attack --config validator-3/config.toml --behavior invalid-shares --colluders 3";
+    network.spawn(3, network.create_client_command(attack));
+    let export_proofs = || network.read_output("evidence export --config validator-0/config.toml");
+    wait_until("a proof is stored", || !export_proofs().is_empty());
+    let expected = export_proofs();
+    network.run_script("cp previous.json genesis.json");
+    assert!(export_proofs() == expected, "the export omits the proof");
+    network.write_file("proofs.jsonl", expected);
+    network.read_output("evidence verify proofs.jsonl --genesis previous.json");
+}
