@@ -57,3 +57,9 @@ retention period needs `--skip-pruned` once if the sender index does not reach b
 `uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` edits the state file to make the two heights equal.
 `uncertified_loss_is_noticed_without_the_timestamp_of_the_last_transfer` runs it for a file that is like a converted one.
 The expected failure `known_issue_uncertified_loss_is_noticed_after_validators_are_wiped` first wipes three of four validators in turn.
+
+## With generations
+
+A generation declares what it withdraws, so the timestamps and their three tests were deleted. They cost each validator 315 MB a year, and failed after wipes.
+An undeclared rollback is still noticed through the sender index (`undeclared_loss_is_noticed_after_its_height_is_pruned`), except at equal heights.
+Since the timestamps did catch that, it is no assumption: `known_issue_undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height`.

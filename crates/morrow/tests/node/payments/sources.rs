@@ -410,6 +410,55 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     network.run_json(&copied.format_single("r2", 2));
 }
 
+/// Repeats a payment that an undeclared rollback has lost, once its height is pruned. The surviving
+/// log is written first, and has another payment of the key below the state file's cursor.
+fn repeat_payment_after_undeclared_loss(has_same_height: bool) -> std::process::Output {
+    let mut network = TestNetwork::initialize(&SHORT_LIFETIME);
+    network.run_script("mkdir other; cp -a validator-? other");
+    let swap_logs = |network: &mut TestNetwork| {
+        (0..VALIDATOR_COUNT).for_each(|index| _ = network.stop_validator(index, Signal::TERM));
+        network.run_script("mkdir last; mv validator-? last; mv other/* .; mv -T last other");
+        network.start_validators(0..VALIDATOR_COUNT);
+    };
+    network.start_validators(0..VALIDATOR_COUNT);
+    let account = Account::generate(&network, "bank");
+    let copy_command =
+        account.format_single("r2", 2) + &account.adopt_state(&network, "copy.state");
+    let paid_height = network.run_json(&copy_command)[0]["height"]
+        .as_u64()
+        .unwrap();
+
+    swap_logs(&mut network);
+    network.read_blocks(0, paid_height + 20);
+    let lost_command = account.format_single("r1", 1);
+    network.run_json(&lost_command);
+    if has_same_height {
+        // A client cannot choose the height of its transfer, so `last_transfer_height` is overwritten.
+        set_anchors(&account.state_path, 0..1, paid_height);
+    }
+    let pruned_height = network.get_metric(0, "morrow_durable_height") as u64 + 20;
+
+    swap_logs(&mut network);
+    network.read_blocks(0, pruned_height);
+    prune_blocks(&mut network, VALIDATOR_COUNT, pruned_height);
+    network.run_client(&lost_command)
+}
+
+#[test]
+fn undeclared_loss_is_noticed_after_its_height_is_pruned() {
+    let output = repeat_payment_after_undeclared_loss(false);
+    assert_failure(&output, 1, "has replaced blocks");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
+    assert!(
+        !repeat_payment_after_undeclared_loss(true).status.success(),
+        "known issue: the transfer of r2 confirms the lost payment r1"
+    );
+}
+
 #[test]
 fn converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
     let mut network = TestNetwork::start(&SHORT_LIFETIME);
@@ -419,7 +468,7 @@ fn converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
     network.run_json(&line.replace("--reference r1", &format!("--id {id}")));
     network.run_json(&account.format_single("r2", 2));
     // A conversion leaves this state for a key whose last transfer has no entry.
-    reset_anchors(&account.state_path, 0..2);
+    set_anchors(&account.state_path, 0..2, 0);
     let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
@@ -446,8 +495,8 @@ fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
     network.run_json(&account.format_single("r2", 2));
 }
 
-/// Zeroes the fields at `indexes` of the `Anchors` in the state file at `path`.
-fn reset_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>) {
+/// Writes `value` to the nonzero fields at `indexes` of the `Anchors` in the state file at `path`.
+fn set_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>, value: u64) {
     // In a file without attempts, they follow the first network's `unknown_id` at this offset.
     const UNKNOWN_ID_OFFSET: usize = 124;
     let connection = rusqlite::Connection::open(path).unwrap();
@@ -455,7 +504,7 @@ fn reset_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>) {
     let mut summary: Vec<u8> = connection.query_one(query, (), |row| row.get(0)).unwrap();
     let offset = UNKNOWN_ID_OFFSET + 1 + 16 * usize::from(summary[UNKNOWN_ID_OFFSET]);
     for field in &mut summary[offset..].as_chunks_mut().0[indexes] {
-        assert_ne!(std::mem::take(field), [0; 8]);
+        assert_ne!(std::mem::replace(field, value.to_le_bytes()), [0; 8]);
     }
     let values = (&summary, crc32fast::hash(&summary));
     connection
