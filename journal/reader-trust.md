@@ -32,8 +32,8 @@ whose `expired` would count. A row now also has the epoch and its configuration'
 ### Before the new file is installed
 
 Deleting the surveys outright would have been a step back. A hostile preferred node can replay a withdrawn receipt faster than an honest node reports the new generation.
-So an old block still waits for a check. It compares no branches, and has no majority and no "unconfirmed" result: one signed document decides.
-A halted network's last survivor can now be read with the whole node list.
+So an old block still waits for a check. It compares no branches, and has no majority: one signed document decides.
+The first version also had no "unconfirmed" result, which was [a mistake](bugs/one-node-confirms-a-withdrawn-block.md).
 
 ### Lost payments
 
@@ -71,7 +71,7 @@ The `verify` of 0.4.0 accepted a new receipt in generation 0, and refused those 
 | Case | Why no reader can avoid it |
 |---|---|
 | A reader reaches only a hostile quorum of the latest epoch that it knows. | It gets exactly the messages of an unchanged network. A state file, an observer or a genesis file that knows a later epoch now refuses them. |
-| A reader has the previous genesis file and reaches no node of the new generation, or its clock shows the withdrawn block's time. | The first is exactly an outage, and the second exactly a live network. A reader could refuse all stored receipts and old blocks during every outage, but a ledger would then be unable to read a halted network, and the hub holds those receipts already. |
-| A quorum rolls back without a generation, and the replaced blocks are pruned. | An undeclared rollback counts toward f. The signed timestamps of 0.4.0 caught some such cases until validators were wiped. They are deleted. |
+| A reader has the previous genesis file and reaches no node of the new generation, or its clock shows the withdrawn block's time. | If more than a third of its nodes report the old generation, the first is exactly a halted network, which a ledger must be able to read. With fewer, readers and gateways withhold old blocks and stored receipts. The second is exactly a live network. |
+| A quorum rolls back without a generation, and the replaced blocks are pruned. | An undeclared rollback counts toward f. The signed timestamps of 0.4.0 caught some such cases until validators were wiped. They are deleted, so the case that they alone caught is a [known issue](bugs/cursor-above-lost-blocks-pays-twice.md). |
 
 A reader also does not stop if a withdrawn handover has replaced so many admin keys that the document lacks a quorum of them. It then reports that the nodes are in another generation, and accepts none of their blocks.

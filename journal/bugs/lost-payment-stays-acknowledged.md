@@ -19,16 +19,19 @@ without a reachable node at first answered from the file, as it would have just 
 
 That preferred an answer to a right one. Without a node, a lost payment and an outage give a process the same input, so it can only withhold both. A process that has never compared the file
 now retries until its timeout, and then reports `unknown`. The same rule was tried for a running gateway, and failed `stopped_network_gives_unknown_results_and_stored_receipts`.
-Such a gateway keeps asking the validators, so it is wrong only if it was paused or cut off for a whole recovery, and still reaches no node. That case stays open.
+Such a gateway keeps asking the validators, so it is wrong only if it was paused or cut off for a whole recovery, and still reaches no node. Release 0.4.0 left that case open.
+
+It was then listed as an assumption, because such a gateway sees exactly an outage. But nothing obliges it to answer in an outage, and a restarted one did not. So the rule now holds for every process,
+and its exception is deleted. That test and `reload_during_an_outage_does_not_change_whether_receipts_are_served` asserted the exception. They now expect the receipt while two of four validators answer, and none without any.
 
 ## Cost
 
-Two header requests for each repeat, and no answer from a command or a restarted gateway during an outage.
+Two header requests for each repeat, and no answer from a command or a gateway while it reaches too few nodes.
 
 ## Test
 
 `repeat_of_a_lost_payment_is_refused` in `morrow`.
-`repeat_of_a_lost_payment_is_refused_during_an_outage` covers the outage, and `known_issue_gateway_that_missed_a_whole_recovery_withholds_a_lost_payment` is expected to fail.
+`repeat_of_a_lost_payment_is_refused_during_an_outage` covers the outage, and `gateway_that_missed_a_whole_recovery_withholds_a_lost_payment` the running gateway.
 
 ## Gaps in the first version
 

@@ -18,3 +18,5 @@ A reload no longer makes a gateway withhold its receipts after a recovery that i
 ## Test
 
 `reload_during_an_outage_does_not_change_whether_receipts_are_served`, which also reloads a gateway that has never reached the end.
+
+A gateway that reaches no node [now withholds its receipts](lost-payment-stays-acknowledged.md), so the flag that this fix moved is deleted.

@@ -96,6 +96,7 @@ def append_row(
         "group_key": get_group_key(log).hex(),
         "epoch": log.epoch,
         "configuration": configuration.hex(),
+        "handover_ms": log.blocks[-1].header.timestamp_ms,
         "min_timestamp_ms": min_timestamp_ms,
     }
     log.genesis = {**log.genesis, "trust": [*log.genesis.get("trust", []), row]}

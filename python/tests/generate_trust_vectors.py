@@ -28,6 +28,7 @@ def generate_trust_vectors() -> str:
     replacement, generation_rows = append_receipt(restored), restored.genesis["trust"]
     bound = {"height": 1, "view": 3, "timestamp_ms": START_MS + 11}
     segment_rows = [{**generation_rows[0], "kept_segments": [{"first": bound, "last": bound}]}]
+    earlier_rows = [{**key_rows[0], "handover_ms": START_MS}]
     vectors = {
         "genesis": original.genesis,
         "receipt_cases": name_fields(
@@ -35,6 +36,7 @@ def generate_trust_vectors() -> str:
             [
                 ("first key below its handover", key_rows, first, "valid"),
                 ("first key above its handover", key_rows, third, "invalid"),
+                ("first key after its handover's time", earlier_rows, first, "invalid"),
                 ("known later key", key_rows, latest, "valid"),
                 ("unknown later key", key_rows[:1], latest, "unknown-key"),
                 ("kept block", generation_rows, first, "valid"),

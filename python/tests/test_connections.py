@@ -67,6 +67,7 @@ def test_unresponsive_addresses_do_not_delay_the_follower_in_series() -> None:
     """One timeout after another would take 5 s for each of 49 addresses."""
     with closing(MockNetwork(50)) as mock, ThreadPoolExecutor() as pool, ExitStack() as stack:
         mock.set_streamers(create_streamer([block := mock.log.append_block([])]))
+        mock.validators[49].status.durable_height = 1
         listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(49)]
         for index, listener in enumerate(listeners):
             url = f"http://127.0.0.1:{listener.getsockname()[1]}"

@@ -6,12 +6,13 @@ import subprocess
 import time
 from collections.abc import Sequence
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from fake_documents import replace_key, start_generation
-from fake_log import create_receipt
+from fake_log import FakeLog, create_receipt
 from mock_network import (
     MockNetwork,
     MockValidator,
@@ -26,7 +27,9 @@ from morrow_client import (
     Found,
     GenerationEndedError,
     NotYetKnown,
+    ProofError,
     StoppedError,
+    UnavailableError,
     Unknown,
     UnknownCause,
 )
@@ -125,11 +128,15 @@ def test_replayed_receipt_is_refused_after_the_acceptance(mock: MockNetwork) -> 
     assert isinstance(mock.create_client(1).submit(transfer), Unknown)
 
 
-def test_one_reachable_node_suffices(mock: MockNetwork) -> None:
+def test_old_block_needs_a_check_unless_one_node_is_listed(mock: MockNetwork) -> None:
     expected = append_old_blocks(mock)
     for validator in mock.validators[1:]:
         validator.server.stop(None).wait()
-    assert list(mock.create_client().follow(1, 3)) == expected
+    with pytest.raises(UnavailableError, match="too few"):
+        next(mock.create_client().follow(1, 3, unavailable_timeout_s=1))
+    mock.set_responders(create_receipt_responder(expected[0]))
+    assert isinstance(mock.create_client().submit(expected[0].transfers[0], timeout_s=1), Unknown)
+    assert list(mock.create_client(1).follow(1, 3)) == expected
 
 
 def test_log_that_lists_a_recovery_is_refused_until_it_has_a_generation(mock: MockNetwork) -> None:
@@ -174,6 +181,30 @@ def test_hostile_quorum_of_a_retired_key_confirms_no_expiry(mock: MockNetwork) -
     replace_key(mock.log)
     mock.set_responders(EXPIRED)
     assert_no_expiry(mock)
+
+
+def test_retired_key_acknowledges_no_later_transfer(mock: MockNetwork) -> None:
+    transfer = mock.log.create_transfer(0)
+    append_old_blocks(mock)
+    forged = FakeLog(start_ms=mock.log.start_ms).append_block([transfer])
+    replace_key(mock.log)
+    mock.set_responders(create_receipt_responder(forged), DENY)
+    client, fields = mock.create_client(), transfer.fields
+    assert client.get_receipt(fields.sender, fields.id) == NotYetKnown()
+    assert isinstance(mock.create_client(1).submit(transfer, timeout_s=1), Unknown)
+
+
+def test_earlier_key_certifies_no_later_time_and_no_later_epoch() -> None:
+    log, thief = FakeLog(), FakeLog()
+    header = log.append_block([]).header
+    start_generation(log, 1)
+    thief.certify_header(header).verify(log.network)
+    for forged in (
+        replace(header, view=1 << 36),
+        replace(header, timestamp_ms=header.timestamp_ms + 1),
+    ):
+        with pytest.raises(ProofError, match="excludes block 1"):
+            thief.certify_header(forged).verify(log.network)
 
 
 def test_ledger_keeps_the_keys_that_it_has_learned(mock: MockNetwork, tmp_path: Path) -> None:

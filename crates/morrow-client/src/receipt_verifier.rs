@@ -37,6 +37,18 @@ impl ReceiptVerifier {
         self.verify_header(&receipt.certified)
     }
 
+    /// Returns whether the id is newer than any that the receipt's retired key should have ordered.
+    ///
+    /// Retired shares can backdate a new transfer into one of their own heights. An honest receipt
+    /// looks the same only if block time lagged the clocks, so this is no proof against its source.
+    pub(crate) fn postdates_key(&self, receipt: &Receipt) -> bool {
+        let created_ms = receipt.transfer.to_ref().get_id().get_created_ms();
+        (self
+            .verifier
+            .get_retirement_ms(receipt.certified.header.height))
+        .is_some_and(|it| it < *self.network.get_id_range(created_ms).start())
+    }
+
     /// Verifies the certificate.
     pub fn verify_header(&mut self, certified: &CertifiedHeader) -> Result<(), ProofError> {
         let height = certified.header.height;

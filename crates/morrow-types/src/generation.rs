@@ -132,6 +132,7 @@ impl Generation {
             group_key: self.configuration.threshold.get_group_key(),
             epoch: self.configuration.change.epoch,
             configuration: self.configuration.compute_digest(),
+            handover_ms: self.min_timestamp_ms,
             min_timestamp_ms: self.min_timestamp_ms,
             kept_segments: self.kept_segments.clone(),
         }

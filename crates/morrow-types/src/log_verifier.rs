@@ -7,7 +7,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use morrow_crypto::{CertificateVerifier, Curve, GroupKey, GroupVerifier, KeyError};
 
 use crate::{
-    Certificate, CertifiedHeader, ChangeError, EpochRecord, Generation, Handover, KeyLink,
+    Certificate, CertifiedHeader, ChangeError, EpochRecord, Generation, Handover, Height, KeyLink,
     MAX_EARLIER_LINKS, Network, ProofError, Subject, TrustError, TrustTable,
 };
 
@@ -19,6 +19,11 @@ pub trait HeaderVerifier: Send + Sync {
         network: &Network,
         certified: &CertifiedHeader,
     ) -> Result<(), ProofError>;
+
+    /// Returns the block time at which the key or the generation of `height` is known to have ended.
+    fn get_retirement_ms(&self, _height: Height) -> Option<u64> {
+        None
+    }
 }
 
 /// One group key, in `network.generation`. The caller must know that both belong to the height.
@@ -291,6 +296,10 @@ impl HeaderVerifier for LogVerifier {
             return Err(ProofError::InvalidCertificate(certified.header.height));
         }
         state.verify_certified(certified)
+    }
+
+    fn get_retirement_ms(&self, height: Height) -> Option<u64> {
+        self.get_state().table.get_retirement_ms(height)
     }
 }
 

@@ -27,6 +27,9 @@ pub struct TrustRow {
     /// The digest of that epoch's configuration. Without it, retired shares could certify a second
     /// handover with the same key and other members.
     pub configuration: Digest,
+    /// The timestamp of the handover into `epoch`, or 0 in the first row. No earlier row certifies a
+    /// later time.
+    pub handover_ms: u64,
     /// The generation's minimum block time, or 0 in generation 0. It orders generations, also two
     /// that have the same parent.
     pub min_timestamp_ms: u64,
@@ -117,6 +120,7 @@ impl Genesis {
             group_key: self.threshold.get_group_key(),
             epoch: 0,
             configuration: configuration.compute_digest(),
+            handover_ms: 0,
             min_timestamp_ms: 0,
             kept_segments: Vec::new(),
         }];
@@ -204,13 +208,25 @@ impl TrustTable {
     /// Returns whether a later row shows that the log does not have `header`, even if the key of
     /// its height has certified it.
     pub fn excludes_header(&self, header: &LogHeader) -> bool {
-        let later_rows = &self.rows[self.find_row_index(header.height) + 1..];
-        later_rows.iter().any(|row| {
+        let index = self.find_row_index(header.height);
+        self.rows[index + 1..].iter().any(|row| {
             let segments = &row.kept_segments;
             let is_kept =
                 segments.is_empty() || segments.iter().any(|it| it.contains_header(header));
-            !is_kept || header.view.get_epoch() > row.epoch
+            // A generation certifies its own first handover.
+            let is_handover = row.generation == self.rows[index].generation
+                && (header.view, header.proposal)
+                    == (View::from_epoch(row.epoch), row.configuration);
+            !is_kept
+                || header.timestamp_ms > row.handover_ms
+                || (header.view.get_epoch() >= row.epoch && !is_handover)
         })
+    }
+
+    /// Returns the block time at which the row of `height` ended, unless it is the last row.
+    pub fn get_retirement_ms(&self, height: Height) -> Option<u64> {
+        let next_row = self.rows.get(self.find_row_index(height) + 1);
+        next_row.map(|row| row.handover_ms)
     }
 
     /// Records that `group_key` follows the verified handover with `header`. Returns whether that
@@ -239,6 +255,7 @@ impl TrustTable {
             group_key,
             epoch,
             configuration: header.proposal,
+            handover_ms: header.timestamp_ms,
             kept_segments: Vec::new(),
             ..*signer
         })?;

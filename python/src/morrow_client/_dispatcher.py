@@ -231,7 +231,7 @@ class Dispatcher(Generic[Result]):
         answer = pending.unchecked.pop(connection)
         if call.future.result():
             return pending.request.handle_answer(connection.index, answer)
-        detail = f"{connection.url}: it does not prove the group key of its receipt"
+        detail = f"{connection.url}: its receipt's group key or generation is unconfirmed"
         pending.request.last_failure = Unknown(UnknownCause.NO_ANSWER, detail)
         return RetryAction.RETRY_LATER
 

@@ -18,6 +18,9 @@ from .errors import UnavailableError
 
 _LOGGER = logging.getLogger("morrow_client")
 _RETRY_DELAY_S = 0.25
+_UNCONFIRMED_REASON = (
+    "too few nodes confirm that no generation has withdrawn it; to trust one node, list it alone"
+)
 
 
 @dataclass
@@ -78,7 +81,10 @@ class Follower:
         except UnavailableError:
             self._generation_check.check_generation()
             raise
-        self._generation_check.check_block(block.header.timestamp_ms)
+        while not self._generation_check.confirm_block(block.header.timestamp_ms):
+            if time.monotonic() - received_at >= self._unavailable_timeout_s:
+                raise UnavailableError(f"block {block.header.height}: {_UNCONFIRMED_REASON}")
+            time.sleep(_RETRY_DELAY_S)
         self._record_block(block, started_at, received_at)
         return block
 

@@ -29,6 +29,8 @@ from .network import get_fault_count
 _CHECK_LIFETIME = 30
 _MIN_CHECK_LIFETIME_S = 1.0
 _MAX_CHECK_LIFETIME_S = 30.0
+# How long a check with too few answers serves other callers.
+_FAILED_CHECK_LIFETIME_S = 0.25
 _CALL_TIMEOUT_S = 5.0
 # How long a later handover is awaited before the client stops.
 _HANDOVER_TIMEOUT_S = 2.0
@@ -44,29 +46,32 @@ class GenerationCheck:
         self._membership = membership
         self._connections = connections
         self._check_lock = threading.Lock()
-        self._checked_at = self._polled_at = -math.inf
+        self._checked_at = self._confirmed_at = self._polled_at = -math.inf
         self._queue_lock = threading.Lock()
         # Each queue has one thread, so a hostile source delays only its own receipts.
         self._queues: dict[Connection, deque[tuple[CertifiedHeader, Future[bool]]]] = {}
 
     def is_known_current(self, timestamp_ms: int) -> bool:
         """Returns whether a block of that time needs no check."""
-        age_s = min(abs(time.time() - timestamp_ms / 1000), time.monotonic() - self._checked_at)
+        age_s = min(abs(time.time() - timestamp_ms / 1000), time.monotonic() - self._confirmed_at)
         return age_s <= self._get_lifetime_s()
 
-    def check_block(self, timestamp_ms: int) -> None:
-        """Raises `StoppedError` if a block of that time must not reach the application."""
-        if not self.is_known_current(timestamp_ms):
-            self.check_generation()
+    def confirm_block(self, timestamp_ms: int) -> bool:
+        """Returns whether a block of that time may be used, or raises `StoppedError`."""
         self._membership.require_running()
+        return self.is_known_current(timestamp_ms) or self.check_generation()
 
-    def check_generation(self) -> None:
-        """Asks the nodes, unless that was done recently. Raises `StoppedError` or nothing."""
+    def check_generation(self) -> bool:
+        """Returns whether recent answers confirm the generation, or raises `StoppedError`."""
         with self._check_lock:
-            if time.monotonic() - self._checked_at > self._get_lifetime_s():
-                self._query_nodes()
-                self._checked_at = time.monotonic()
+            now = time.monotonic()
+            is_confirmed = now - self._confirmed_at <= self._get_lifetime_s()
+            if not is_confirmed and now - self._checked_at > _FAILED_CHECK_LIFETIME_S:
+                is_confirmed, self._checked_at = self._query_nodes(), time.monotonic()
+                if is_confirmed:
+                    self._confirmed_at = self._checked_at
         self._membership.require_running()
+        return is_confirmed
 
     def poll_nodes(self) -> None:
         """Asks a few nodes in the background. Raises the `StoppedError` of an earlier poll."""
@@ -77,7 +82,7 @@ class GenerationCheck:
                 start_thread(partial(self._check_node, connection))
 
     def start_receipt_check(self, source: Connection, certified: CertifiedHeader) -> "Future[bool]":
-        """The result is whether the client has the key of `certified`, and has not stopped."""
+        """The result is whether the client has the key of `certified`, and may use its block."""
         future = Future[bool]()
         with self._queue_lock:
             if source not in self._queues:
@@ -101,8 +106,7 @@ class GenerationCheck:
     def _check_receipt(self, source: Connection, certified: CertifiedHeader) -> bool:
         with suppress(*FETCH_ERRORS):
             if fetch_missing_keys(self._membership, source, certified):
-                self.check_block(certified.header.timestamp_ms)
-                return True
+                return self.confirm_block(certified.header.timestamp_ms)
             self._check_node(source)
         return False
 
@@ -110,21 +114,25 @@ class GenerationCheck:
         lifetime_s = _CHECK_LIFETIME * self._membership.latest.parameters.delay_bound_ms / 1000
         return min(max(lifetime_s, _MIN_CHECK_LIFETIME_S), _MAX_CHECK_LIFETIME_S)
 
-    def _query_nodes(self) -> None:
-        """Ends at a new block, or once more nodes are ready than can be hostile."""
-        ready_count, fault_count = 0, max(1, get_fault_count(len(self._connections)))
+    def _query_nodes(self) -> bool:
+        """Returns whether a new block, or more nodes than can be hostile, are in the generation."""
+        answer_count, ready_count, has_recent_tip = 0, 0, False
+        fault_count = max(1, get_fault_count(len(self._connections)))
 
         def has_stopped() -> bool:
             return self._membership.stop_error is not None
 
-        for is_ready, has_new_block in ask_validators(
-            self._connections, self._query_node, has_stopped
-        ):
-            ready_count += is_ready
-            if has_new_block or ready_count > fault_count:
-                return
+        for status, tip_age_s in ask_validators(self._connections, self._query_node, has_stopped):
+            answer_count += bool(status.network_id)
+            ready_count += status.is_ready
+            # It allows for an error of the local clock, once every node has had its chance.
+            has_recent_tip |= status.is_ready and tip_age_s <= _MAX_CHECK_LIFETIME_S
+            if tip_age_s <= self._get_lifetime_s() or ready_count > fault_count:
+                return True
+        return has_recent_tip or answer_count > fault_count or len(self._connections) == 1
 
-    def _query_node(self, connection: Connection) -> tuple[bool, bool]:
+    def _query_node(self, connection: Connection) -> tuple[proto.GetStatusResponse, float]:
+        """Also returns the age of the node's last block, in seconds."""
         status = self._check_node(connection)
         # A stopped log cannot gain a recovery, so its last block is downloaded only once.
         if status.durable_height and (status.is_ready or self._checked_at == -math.inf):
@@ -132,8 +140,8 @@ class GenerationCheck:
                 membership, height = self._membership, status.durable_height
                 header, chunk = fetch_first_chunk(membership, connection, height, _CALL_TIMEOUT_S)
                 membership.check_recoveries(header, chunk.lane_indexes)
-                return status.is_ready, self.is_known_current(header.timestamp_ms)
-        return status.is_ready, False
+                return status, abs(time.time() - header.timestamp_ms / 1000)
+        return status, math.inf
 
     def _check_node(self, connection: Connection) -> proto.GetStatusResponse:
         """Returns the status of a node in the client's generation, or else an empty one."""

@@ -38,7 +38,7 @@ class Membership:
             header = link.certified.header
             with trust.lock:
                 link.certified.verify(self.network)
-                trust.add_key(header.height, header.epoch, header.proposal, link.group_key)
+                trust.add_key(header.to_bound(), header.proposal, link.group_key)
                 trust.record_epoch(trust.get_row(header.height), header.epoch)
         with trust.lock:
             if handover.configuration.epoch > self.latest.epoch:

@@ -95,6 +95,9 @@ class Request(ABC, Generic[Result]):
         ):
             raise ProofError("the receipt is for another sender or id")
         receipt.verify(self._network)
+        # Retired shares can backdate a new transfer into one of their own heights.
+        if self._network.trust.postdates_key(receipt.height, receipt.transfer.fields.created_ms):
+            raise ProofError("the receipt's group key was retired before the id's creation time")
         return receipt
 
     def _record_expiry(self, validator: int) -> None:

@@ -69,6 +69,10 @@ class Header:
         generation = network.trust.get_row(self.height).generation
         return network.get_domain("morrow/v1/vote", generation) + subject
 
+    def to_bound(self) -> SegmentBound:
+        """Returns the fields that rise along a log."""
+        return SegmentBound(self.height, self.view, self.timestamp_ms)
+
     def to_dict(self) -> dict[str, int | str]:
         """Returns the JSON form."""
         values = ((name, getattr(self, name)) for name in HEADER_FIELD_NAMES)
@@ -118,7 +122,7 @@ class CertifiedHeader:
                     "a newer key; run `morrow genesis update`"
                 )
             raise ProofError(f"{problem} for this network")
-        if trust.excludes_block(SegmentBound(header.height, header.view, header.timestamp_ms)):
+        if trust.excludes_block(header.to_bound(), header.proposal):
             raise ProofError(
                 f"a later generation or key excludes block {header.height} from the log"
             )

@@ -9,8 +9,9 @@ from ._encoding import FORMAT_VERSION, Record
 from .errors import FormatError, ProofError
 
 MAX_ROW_COUNT = 8192
-_ROW_FIELDS = "first_height generation group_key epoch configuration min_timestamp_ms"
+_ROW_FIELDS = "first_height generation group_key epoch configuration handover_ms min_timestamp_ms"
 _BOUND_FIELDS = "height view timestamp_ms"
+_MAX_ID_LEAD_MS = 30_000
 # A view holds its epoch above this many bits.
 VIEW_BITS = 36
 
@@ -48,6 +49,7 @@ class TrustRow:
     group_key: bytes
     epoch: int = 0
     configuration: bytes = b""
+    handover_ms: int = 0
     min_timestamp_ms: int = 0
     kept_segments: tuple[KeptSegment, ...] = ()
 
@@ -77,13 +79,26 @@ class TrustTable:
         """Returns the row that certifies `height`."""
         return self.rows[self._find_index(height)]
 
-    def excludes_block(self, block: SegmentBound) -> bool:
+    def excludes_block(self, block: SegmentBound, proposal: bytes) -> bool:
         """Returns whether a later row shows that the log lacks this certified block."""
-        return any(
-            block.view >> VIEW_BITS > row.epoch
-            or (row.kept_segments and not any(it.contains_block(block) for it in row.kept_segments))
-            for row in self.rows[self._find_index(block.height) + 1 :]
-        )
+        signer, *later_rows = self.rows[self._find_index(block.height) :]
+        for row in later_rows:
+            segments, first_view = row.kept_segments, row.epoch << VIEW_BITS
+            # A generation certifies its own first handover.
+            handover = (row.generation, first_view, row.configuration)
+            is_handover = (signer.generation, block.view, proposal) == handover
+            if (
+                block.timestamp_ms > row.handover_ms
+                or (block.view >= first_view and not is_handover)
+                or (segments and not any(it.contains_block(block) for it in segments))
+            ):
+                return True
+        return False
+
+    def postdates_key(self, height: int, created_ms: int) -> bool:
+        """Returns whether an id is newer than any that the key of `height` should have ordered."""
+        later_rows = self.rows[self._find_index(height) + 1 :]
+        return bool(later_rows) and created_ms > later_rows[0].handover_ms + _MAX_ID_LEAD_MS
 
     def record_epoch(self, row: TrustRow, epoch: int) -> None:
         """Records that the key of `row` has certified a header of `epoch`."""
@@ -92,8 +107,9 @@ class TrustTable:
                 if row == self.rows[-1]:
                     self.epoch = max(self.epoch, epoch)
 
-    def add_key(self, height: int, epoch: int, configuration: bytes, group_key: bytes) -> None:
-        """Adopts the key of the verified handover at `height`, or raises `ProofError`."""
+    def add_key(self, handover: SegmentBound, configuration: bytes, group_key: bytes) -> None:
+        """Adopts the key of the verified `handover`, or raises `ProofError`."""
+        height, epoch = handover.height, handover.view >> VIEW_BITS
         signer = self.get_row(height)
         conflict = ProofError(f"the handover at height {height} conflicts with a trusted key")
         for row in self.rows:
@@ -109,7 +125,9 @@ class TrustTable:
         if signer != self.rows[-1]:
             raise conflict
         row = replace(signer, first_height=height + 1, group_key=group_key, kept_segments=())
-        row = replace(row, epoch=epoch, configuration=configuration)
+        row = replace(
+            row, epoch=epoch, configuration=configuration, handover_ms=handover.timestamp_ms
+        )
         _check_successor(self.rows, row)
         self.rows, self.epoch = (*self.rows, row), epoch
 
@@ -171,6 +189,7 @@ def _read_row(row: Record) -> TrustRow:
         row.get_bytes("group_key", 96),
         row.get_integer("epoch", 64),
         row.get_bytes("configuration", 32),
+        row.get_integer("handover_ms", 64),
         row.get_integer("min_timestamp_ms", 64),
         tuple(KeptSegment(read_bound(it, "first"), read_bound(it, "last")) for it in segments),
     )

@@ -112,6 +112,9 @@ impl<C> Submitter<C> {
         if !has_same_key || lock_verifier().verify(&receipt).is_err() {
             return self.reject_answer(now, from, true);
         }
+        if lock_verifier().postdates_key(&receipt) {
+            return self.reject_answer(now, from, false);
+        }
         // The receipt refutes each claim of an expiry, whatever the client's clock says.
         for claimant in self.pending[&tag].expired_by.iter() {
             self.suspend(now, claimant, now, false);

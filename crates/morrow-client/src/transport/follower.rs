@@ -77,6 +77,8 @@ struct FollowState {
     catch_up_lag: Duration,
     lag_probe: LagProbe,
     previous_timestamp_ms: Option<u64>,
+    /// The block before the chain's next one, if too few nodes have confirmed its generation.
+    withheld_block: Option<VerifiedBlock>,
 }
 
 impl Follower {
@@ -112,6 +114,7 @@ impl Follower {
             catch_up_lag: Duration::ZERO,
             lag: Duration::ZERO,
             previous_timestamp_ms: None,
+            withheld_block: None,
         };
         Self {
             state: Arc::new(Mutex::new(state)),
@@ -149,6 +152,9 @@ impl Follower {
 
 impl FollowState {
     async fn read_current_block(&mut self, idle_timeout: Duration) -> BlockResult {
+        if let Some(block) = self.withheld_block.take() {
+            return self.confirm_block(block).await;
+        }
         let epochs = self.epochs.clone();
         let result = tokio::select! {
             biased;
@@ -158,12 +164,28 @@ impl FollowState {
         match result {
             Ok(Some(block)) => {
                 epochs.check_recoveries(block.get_header(), block.get_lane_indexes())?;
-                epochs.check_header(block.get_header()).await?;
-                Ok(Some(block))
+                self.confirm_block(block).await
             }
             Ok(None) => Ok(None),
             Err(error) => Err(epochs.explain_failure(error).await),
         }
+    }
+
+    async fn confirm_block(&mut self, block: VerifiedBlock) -> BlockResult {
+        let (started_at, header) = (Instant::now(), *block.get_header());
+        while let Err(error) = self.epochs.check_header(&header).await {
+            self.epochs.require_running()?;
+            if started_at.elapsed() >= self.config.unavailable_timeout {
+                self.withheld_block = Some(block);
+                return Err(ClientError::BlockUnavailable {
+                    height: header.height,
+                    url: self.connectors[0].get_url().to_owned(),
+                    reason: error.to_string(),
+                });
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(Some(block))
     }
 
     async fn read_block(&mut self, idle_timeout: Duration) -> BlockResult {

@@ -1,14 +1,16 @@
 //! Asks the listed nodes whether the reader's generation has ended.
 //!
 //! Withdrawn blocks still verify under the previous genesis file, so a hostile node could replay
-//! one before an honest node has reported the end. An old block therefore waits for a check. No
-//! check fails for lack of answers, because a reader that hears nothing sees only an outage.
+//! one before an honest node has reported the end. An old block therefore waits until a new one, or
+//! more nodes than can be hostile, show that the generation continues.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use morrow_crypto::Digest;
 use morrow_types::{Height, LogHeader, get_fault_count};
 use rand::seq::IndexedRandom;
 use tokio::sync::{Mutex, watch};
@@ -23,6 +25,8 @@ const CHECK_LIFETIME_PERCENT: u32 = 3000;
 const MIN_CHECK_LIFETIME: Duration = Duration::from_secs(1);
 /// No quorum of admins starts a generation in less time.
 const MAX_CHECK_LIFETIME: Duration = Duration::from_secs(30);
+/// How long a check with too few answers serves other callers.
+const FAILED_CHECK_LIFETIME: Duration = Duration::from_millis(250);
 /// How long silent nodes are awaited.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a later handover is awaited before the client stops.
@@ -35,9 +39,23 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct GenerationCheck {
     stop_cause: watch::Sender<Option<StopCause>>,
-    ended_at: watch::Sender<Option<Instant>>,
+    /// The end and the result of the latest check.
+    latest: watch::Sender<Option<(Instant, CheckResult)>>,
     /// Held during a check, so that concurrent callers share it.
     lock: Mutex<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum CheckResult {
+    Confirmed,
+    Unconfirmed,
+    /// More nodes than can be hostile report this generation, which the reader does not know.
+    OtherGeneration(Digest),
+}
+
+enum NodeAnswer {
+    SameGeneration { is_ready: bool, height: Height },
+    OtherGeneration(Digest),
 }
 
 impl Client {
@@ -48,7 +66,13 @@ impl Client {
 
     /// Asks the listed nodes for a reason to stop, unless that was done recently.
     pub async fn check_generation(&self) -> Result<(), StopCause> {
-        self.shared.epochs.check_generation().await
+        self.shared.epochs.run_check().await.map(drop)
+    }
+
+    /// Fails unless the block with the verified `header` is new, or a check shows that its
+    /// generation continues.
+    pub async fn check_header(&self, header: &LogHeader) -> Result<(), ClientError> {
+        self.shared.epochs.check_header(header).await
     }
 
     /// Returns once the client has stopped. After two block intervals it starts to poll the nodes,
@@ -98,38 +122,48 @@ impl EpochTracker {
 
     /// Returns whether [`Self::check_header`] would succeed without a request.
     pub fn is_known_current(&self, header: &LogHeader) -> bool {
-        self.require_running().is_ok() && (self.is_new(header) || self.has_recent_check())
+        self.require_running().is_ok()
+            && (self.is_new(header) || self.get_recent_result() == Some(CheckResult::Confirmed))
     }
 
     /// Call before the block with `header` is returned to the application.
-    pub async fn check_header(self: &Arc<Self>, header: &LogHeader) -> Result<(), StopCause> {
+    pub async fn check_header(self: &Arc<Self>, header: &LogHeader) -> Result<(), ClientError> {
         if self.is_new(header) {
-            return self.require_running();
+            return Ok(self.require_running()?);
         }
-        self.check_generation().await
+        match self.run_check().await? {
+            CheckResult::Confirmed => Ok(()),
+            CheckResult::Unconfirmed => Err(ClientError::UnconfirmedGeneration),
+            CheckResult::OtherGeneration(id) => Err(ClientError::UnprovenGeneration(id)),
+        }
     }
 
-    pub async fn check_generation(self: &Arc<Self>) -> Result<(), StopCause> {
-        if self.require_running().is_ok() && !self.has_recent_check() {
-            // In its own task, the lock is released even if the caller stays unpolled.
-            let tracker = self.clone();
-            let task = tokio::spawn(async move {
-                let _guard = tracker.generation_check.lock.lock().await;
-                if !tracker.has_recent_check() {
-                    tracker.query_nodes().await;
-                }
-            });
-            // It fails only while the runtime shuts down.
-            let _ = task.await;
-        }
-        self.require_running()
-    }
-
-    /// Returns the stop cause in place of `error`, if a node proves one.
+    /// Returns what the nodes prove or report about another generation in place of `error`.
     pub async fn explain_failure(self: &Arc<Self>, error: ClientError) -> ClientError {
-        self.check_generation()
-            .await
-            .map_or_else(Into::into, |()| error)
+        match self.run_check().await {
+            Err(cause) => cause.into(),
+            Ok(CheckResult::OtherGeneration(id)) => ClientError::UnprovenGeneration(id),
+            Ok(_) => error,
+        }
+    }
+
+    async fn run_check(self: &Arc<Self>) -> Result<CheckResult, StopCause> {
+        self.require_running()?;
+        if let Some(result) = self.get_recent_result() {
+            return Ok(result);
+        }
+        // In its own task, the lock is released even if the caller stays unpolled.
+        let tracker = self.clone();
+        let task = tokio::spawn(async move {
+            let _guard = tracker.generation_check.lock.lock().await;
+            match tracker.get_recent_result() {
+                Some(result) => result,
+                None => tracker.query_nodes().await,
+            }
+        });
+        // It fails only while the runtime shuts down.
+        let result = task.await.unwrap_or(CheckResult::Unconfirmed);
+        self.require_running().map(|()| result)
     }
 
     /// Stops the client if the block with the verified `header` lists a recovery.
@@ -182,63 +216,102 @@ impl EpochTracker {
     }
 
     fn is_new(&self, header: &LogHeader) -> bool {
-        Duration::from_millis(header.timestamp_ms.abs_diff(get_unix_ms()))
-            <= self.get_check_lifetime()
+        get_block_age(header) <= self.get_check_lifetime()
     }
 
-    fn has_recent_check(&self) -> bool {
-        let ended_at = *self.generation_check.ended_at.borrow();
-        ended_at.is_some_and(|it| it.elapsed() <= self.get_check_lifetime())
+    fn get_recent_result(&self) -> Option<CheckResult> {
+        let (ended_at, result) = (*self.generation_check.latest.borrow())?;
+        let lifetime = match result {
+            CheckResult::Confirmed => self.get_check_lifetime(),
+            _ => FAILED_CHECK_LIFETIME,
+        };
+        (ended_at.elapsed() <= lifetime).then_some(result)
     }
 
-    /// Ends at a new block, or once more nodes are ready than can be hostile. An honest node whose
-    /// generation has ended gets no block, so it is not ready.
-    async fn query_nodes(&self) {
-        let is_first = self.generation_check.ended_at.borrow().is_none();
+    /// Ends early at a new block, or once more nodes are ready than can be hostile. An honest node
+    /// whose generation has ended gets no block, so it is not ready.
+    async fn query_nodes(&self) -> CheckResult {
+        let is_first = self.generation_check.latest.borrow().is_none();
         let mut answers = self.headers.hedge_requests(|connector| async move {
-            let (is_ready, height) = self.check_node(connector).await?;
-            // A stopped log cannot gain a recovery, so its last block is downloaded only once.
-            let has_new_block = (is_ready || is_first)
-                && height > Height(0)
-                && timeout(CHECK_TIMEOUT, self.check_tip(connector, height)).await == Ok(true);
-            Some((is_ready, has_new_block))
+            let answer = self.check_node(connector).await;
+            let tip_age = match answer {
+                // A stopped log cannot gain a recovery, so its last block is downloaded only once.
+                Some(NodeAnswer::SameGeneration { is_ready, height })
+                    if (is_ready || is_first) && height > Height(0) =>
+                {
+                    timeout(CHECK_TIMEOUT, self.check_tip(connector, height))
+                        .await
+                        .ok()
+                        .flatten()
+                }
+                _ => None,
+            };
+            (answer, tip_age.unwrap_or(Duration::MAX))
         });
-        let mut ready_count = 0;
-        while let Some(answer) = answers.next().await {
-            let (is_ready, has_new_block) = answer.unwrap_or_default();
-            ready_count += usize::from(is_ready);
-            let is_confirmed = has_new_block
-                || ready_count > get_fault_count(self.headers.connectors.len()).max(1);
-            if is_confirmed || self.require_running().is_err() {
+        let node_count = self.headers.connectors.len();
+        let threshold = node_count.min(get_fault_count(node_count).max(1) + 1);
+        let (mut answer_count, mut ready_count, mut is_live) = (0, 0, false);
+        let mut has_recent_tip = false;
+        let mut other_counts = BTreeMap::<Digest, usize>::new();
+        while let Some((answer, tip_age)) = answers.next().await {
+            match answer {
+                Some(NodeAnswer::SameGeneration { is_ready, .. }) => {
+                    answer_count += 1;
+                    ready_count += usize::from(is_ready);
+                    // It allows for an error of the local clock, once every node has had its chance.
+                    has_recent_tip |= is_ready && tip_age <= MAX_CHECK_LIFETIME;
+                }
+                Some(NodeAnswer::OtherGeneration(id)) => *other_counts.entry(id).or_default() += 1,
+                None => {}
+            }
+            is_live = tip_age <= self.get_check_lifetime() || ready_count >= threshold;
+            if is_live || self.require_running().is_err() {
                 break;
             }
         }
-        self.generation_check
-            .ended_at
-            .send_replace(Some(Instant::now()));
+        let result = match other_counts.iter().find(|(_, count)| **count >= threshold) {
+            _ if is_live => CheckResult::Confirmed,
+            Some((id, _)) => CheckResult::OtherGeneration(*id),
+            None if has_recent_tip || answer_count >= threshold || node_count == 1 => {
+                CheckResult::Confirmed
+            }
+            None => CheckResult::Unconfirmed,
+        };
+        (self.generation_check.latest).send_replace(Some((Instant::now(), result)));
+        result
     }
 
-    /// Returns the readiness and the durable height of a node in the reader's generation.
-    async fn check_node(&self, connector: &Connector) -> Option<(bool, Height)> {
-        let status = timeout(CHECK_TIMEOUT, connector.get_status())
+    async fn check_node(&self, connector: &Connector) -> Option<NodeAnswer> {
+        let status = timeout(CHECK_TIMEOUT, connector.get_status()).await;
+        let status = status.ok()?.ok()?;
+        if self
+            .compare_generation(connector, &status.generation)
             .await
-            .ok()?
-            .ok()?;
-        self.compare_generation(connector, &status.generation)
-            .await
-            .ok()?;
-        Some((status.is_ready, Height(status.durable_height)))
+            .is_ok()
+        {
+            return Some(NodeAnswer::SameGeneration {
+                is_ready: status.is_ready,
+                height: Height(status.durable_height),
+            });
+        }
+        let id = Digest(status.generation[..].try_into().ok()?);
+        let is_unknown = status.network_id[..] == self.headers.network.id.0
+            && !self.headers.verifier.get_table().contains_generation(id);
+        is_unknown.then_some(NodeAnswer::OtherGeneration(id))
     }
 
-    /// Returns whether the block at `height` is new and lists no recovery that stops the client.
-    async fn check_tip(&self, connector: &Connector, height: Height) -> bool {
+    /// Returns the age of the block at `height`, unless it lists a recovery that stops the client.
+    async fn check_tip(&self, connector: &Connector, height: Height) -> Option<Duration> {
         let (network, verifier) = (&self.headers.network, &self.headers.verifier);
-        let chunk = connector
-            .fetch_first_chunk(Some(height), network, verifier)
-            .await;
-        chunk.is_ok_and(|chunk| {
-            let header = &chunk.certified.header;
-            self.check_recoveries(header, &chunk.lane_indexes).is_ok() && self.is_new(header)
-        })
+        let chunk = connector.fetch_first_chunk(Some(height), network, verifier);
+        let chunk = chunk.await.ok()?;
+        let header = &chunk.certified.header;
+        self.check_recoveries(header, &chunk.lane_indexes).ok()?;
+        Some(get_block_age(header))
     }
+}
+
+/// Returns the distance of the block's time from the local clock, in either direction.
+fn get_block_age(header: &LogHeader) -> Duration {
+    Duration::from_millis(header.timestamp_ms.abs_diff(get_unix_ms()))
 }

@@ -168,6 +168,12 @@ impl LookupClient {
                 verifier
                     .verify(receipt)
                     .map_err(|error| error.to_string())?;
+                if verifier.postdates_key(receipt) {
+                    return Err(
+                        "the receipt's group key was retired before the id's creation time"
+                            .to_owned(),
+                    );
+                }
             }
             Answer::Conflict(_) | Answer::Invalid(_) => {
                 return Err("the result is not one of a lookup".to_owned());

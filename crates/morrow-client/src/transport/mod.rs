@@ -67,6 +67,14 @@ pub enum ClientError {
     ExposedPrivateKey { path: PathBuf, mode: u32 },
     #[error(transparent)]
     Stopped(#[from] crate::StopCause),
+    #[error(
+        "too few nodes confirm that no generation has withdrawn an old block; to trust one node, list it alone"
+    )]
+    UnconfirmedGeneration,
+    #[error(
+        "the nodes report generation {0}, which is not the genesis file's, and prove no approval by the latest admins that this reader knows. Ask the network's admins; if they confirm that id, run `morrow genesis update --accept-generation ID`"
+    )]
+    UnprovenGeneration(Digest),
     #[error("request to {url} failed: {reason}")]
     Request { url: String, reason: String },
     #[error("cannot determine the current members: {0}")]

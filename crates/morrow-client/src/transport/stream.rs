@@ -136,12 +136,14 @@ impl SubmitStream {
             for input in unchecked.recv().await.ok_or("the stream has ended")? {
                 // One failure defers the rest of the response, because each can take seconds.
                 if let Some(certified) = get_receipt_header(&input).filter(|_| !has_failed) {
-                    self.epochs.check_header(&certified.header).await?;
-                    has_failed = self
-                        .epochs
-                        .fetch_missing_keys(&self.connector, certified)
-                        .await
-                        .is_err();
+                    let is_confirmed = self.epochs.check_header(&certified.header).await.is_ok();
+                    self.epochs.require_running()?;
+                    has_failed = !is_confirmed
+                        || self
+                            .epochs
+                            .fetch_missing_keys(&self.connector, certified)
+                            .await
+                            .is_err();
                 }
                 if has_failed {
                     // The submitter would take a receipt under an unknown key for a false proof.

@@ -9,7 +9,8 @@ use morrow_client::{
 use morrow_types::{Configuration, Height, LogPosition, Transfer};
 
 use crate::support::mock::Behavior::{
-    self, Abandoned, AbandonedReceipts, Honest, ReceiptReplaying, SlowStatus, Unavailable, Unready,
+    self, Abandoned, AbandonedReceipts, Honest, ReceiptReplaying, SlowStatus, Stopped, Unavailable,
+    Unready,
 };
 use crate::support::mock::MockNetwork;
 use crate::support::{TestLog, sign_transfer};
@@ -180,7 +181,67 @@ async fn follower_stops_whether_it_waits_for_a_block_or_has_buffered_one() {
 }
 
 #[tokio::test]
-async fn one_reachable_node_of_a_stopped_network_suffices() {
+async fn old_block_that_only_f_nodes_hold_is_withheld() {
+    let check_list = async |first: Behavior, node_count: usize| {
+        let mut mock = MockNetwork::start(&[first, Stopped, Stopped, Stopped]).await;
+        mock.nodes.nodes.truncate(node_count);
+        append_transfers(&mock);
+        start_generation(&mock);
+        let mut follower = mock.create_follower(FollowConfig {
+            unavailable_timeout: Duration::from_secs(1),
+            ..FollowConfig::new(Height(2))
+        });
+        // The second call must not skip the withheld block.
+        for _ in 0..2 {
+            let result = follower.next_block().await;
+            assert!(
+                matches!(&result, Err(ClientError::BlockUnavailable { height: Height(2), reason, .. }) if reason.contains("too few")),
+                "{result:?}"
+            );
+        }
+    };
+    tokio::join!(
+        check_list(HOSTILE, 4),
+        check_list(ISOLATED, 2),
+        check_list(ISOLATED, 3)
+    );
+}
+
+#[tokio::test]
+async fn old_receipt_needs_a_check_unless_one_node_is_listed() {
+    let mut mock = MockNetwork::start(&[AbandonedReceipts, Stopped, Stopped, Stopped]).await;
+    let [kept, lost] = append_transfers(&mock);
+    start_generation(&mock);
+    let client = mock.create_client(ClientConfig::default());
+    let result = look_up(&client, &lost).await;
+    assert!(result.unwrap_err().to_string().contains("list it alone"));
+    let outcome = tokio::time::timeout(Duration::from_secs(2), client.submit(lost)).await;
+    assert!(outcome.is_err(), "{outcome:?}");
+    mock.nodes.nodes.truncate(1);
+    let result = look_up(&mock.create_client(ClientConfig::default()), &kept).await;
+    assert!(matches!(result, Ok(Lookup::Found(_))));
+}
+
+/// No node serves the admins of the withdrawn epoch, so no document can stop this reader.
+#[tokio::test]
+async fn reader_of_a_withdrawn_key_names_the_generation_that_the_nodes_report() {
+    let mut mock = MockNetwork::start(&[Honest; 4]).await;
+    let mut withdrawn = TestLog::new(4, mock.network.parameters);
+    withdrawn.append_block(get_unix_ms(), &[]);
+    withdrawn.replace_key(4);
+    std::mem::swap(&mut *mock.log.lock().unwrap(), &mut withdrawn);
+    mock.install_genesis();
+    *mock.log.lock().unwrap() = withdrawn;
+    append_transfers(&mock);
+    start_generation(&mock);
+    let id = mock.log.lock().unwrap().network.generation.to_string();
+    let client = mock.create_client(ClientConfig::default());
+    let error = client.fetch_latest_header().await.unwrap_err().to_string();
+    assert!(error.contains(&id), "{error}");
+}
+
+#[tokio::test]
+async fn one_source_of_a_stopped_network_suffices_if_others_report_its_generation() {
     let mock = MockNetwork::start(&[Unready, Unavailable, Unavailable, Unavailable]).await;
     append_transfers(&mock);
     assert_follows_log(&mock).await;

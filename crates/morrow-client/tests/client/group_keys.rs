@@ -1,12 +1,12 @@
 //! Readers of a log whose group key changes.
 
-use morrow_client::{ClientConfig, Lookup, Outcome, get_unix_ms};
-use morrow_types::Transfer;
+use morrow_client::{ClientConfig, FollowConfig, Lookup, Outcome, get_unix_ms};
+use morrow_types::{MAX_ID_LEAD_MS, Transfer};
 
 use crate::generations::{assert_follows_log, list_transfers, look_up};
-use crate::support::mock::Behavior::{Honest, Lagging, Pruned};
+use crate::support::mock::Behavior::{AbandonedReceipts, Honest, Lagging, Pruned};
 use crate::support::mock::MockNetwork;
-use crate::support::sign_transfer;
+use crate::support::{TestLog, sign_transfer};
 
 /// Orders one transfer under each of three new keys.
 fn change_keys(mock: &MockNetwork) -> [Transfer; 3] {
@@ -73,4 +73,58 @@ async fn hostile_quorum_of_a_retired_key_confirms_no_expiry() {
     mock.install_genesis();
     mock.nodes.nodes.truncate(3);
     crate::membership::assert_no_expiry(&mock).await;
+}
+
+#[tokio::test]
+async fn retired_key_acknowledges_no_later_transfer_at_one_of_its_own_heights() {
+    let start_ms = get_unix_ms();
+    let mut mock = MockNetwork::start(&[AbandonedReceipts, Honest, Honest, Honest]).await;
+    mock.log.lock().unwrap().append_block(start_ms, &[]);
+    mock.log.lock().unwrap().replace_key(4);
+    mock.install_genesis();
+    let transfer = sign_transfer(&mock.network, get_unix_ms() + MAX_ID_LEAD_MS + 1, 1);
+    let mut forged = TestLog::new(4, mock.network.parameters);
+    forged.append_block(start_ms, std::slice::from_ref(&transfer));
+    mock.log.lock().unwrap().previous_blocks = forged.blocks;
+    let client = mock.create_client(ClientConfig::default());
+    let lookup = look_up(&client, &transfer).await.unwrap();
+    let key = transfer.to_ref().compute_key();
+    let outcome = client.submit(transfer).await;
+    let expected = mock.log.lock().unwrap().find_receipt(key);
+    assert_eq!(Some(outcome), expected.map(Outcome::Acknowledged));
+    assert_eq!(lookup, Lookup::NotYetKnown);
+}
+
+/// The first node has the retired key of genesis, and continues it with `handover_count` own keys.
+async fn assert_no_forged_block_is_read(handover_count: usize) {
+    let mock = MockNetwork::start(&[AbandonedReceipts, Honest, Honest, Honest]).await;
+    let mut forged = TestLog::new(4, mock.network.parameters);
+    forged.append_block(get_unix_ms(), &[]);
+    (0..handover_count).for_each(|_| forged.replace_key(7));
+    let height = forged
+        .append_block(get_unix_ms(), &[])
+        .certified
+        .header
+        .height;
+    {
+        let mut log = mock.log.lock().unwrap();
+        log.replace_key(4);
+        (log.previous_blocks, log.previous_handover) = (forged.blocks, forged.handover);
+    }
+    let mut follower = mock.create_follower(FollowConfig::new(height));
+    follower.set_idle_timeout(std::time::Duration::from_secs(10));
+    let result = follower.next_block().await;
+    assert!(result.is_err(), "known issue: the forged block is accepted");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_reader_with_an_outdated_genesis_file_refuses_a_retired_key() {
+    assert_no_forged_block_is_read(0).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_reader_with_an_outdated_genesis_file_refuses_a_rival_handover() {
+    assert_no_forged_block_is_read(2).await;
 }

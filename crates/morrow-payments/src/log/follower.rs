@@ -1,6 +1,5 @@
 //! The task that copies the account's transfers from the log into the record.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -317,9 +316,6 @@ impl LogFollower {
                     is_new,
                 });
                 self.logged_at = received_at;
-                self.state_file
-                    .has_reached_head
-                    .store(true, Ordering::Relaxed);
             }
             _ => self.log_progress(next_height),
         }

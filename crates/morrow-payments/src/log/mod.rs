@@ -8,7 +8,6 @@ mod quorum_read;
 pub(crate) mod source;
 
 use std::pin::pin;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -30,8 +29,8 @@ use crate::{StateFile, Timestamp};
 pub const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
 /// A network cannot be restored from backups between two reads that are this close in time.
 const MAX_UNCHECKED_GAP: Duration = Duration::from_secs(3);
-/// The limit on the wait of a recorded payment for silent validators. A header request takes 5 s.
-const MAX_COMPARISON_WAIT: Duration = Duration::from_secs(7);
+/// For how long a comparison that has timed out fails other recorded payments.
+const FAILED_COMPARISON_LIFETIME: Duration = Duration::from_secs(7);
 /// For how long the result of one comparison serves other recorded payments.
 const COMPARISON_LIFETIME: Duration = Duration::from_secs(1);
 const COMPARISON_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -147,44 +146,33 @@ impl LogReader {
         receiver.clone()
     }
 
-    /// Fails if the network may have lost the record's payments. Once a follower has reached the end
-    /// of the log, they stay valid during an outage, because it would see the network resume.
+    /// Fails if the network may have lost the record's payments. It does while no node answers,
+    /// because a process that was cut off through a whole recovery sees only an outage.
     pub async fn check_recorded_payments(&self) -> Result<()> {
         self.client.get_stop_cause().map_or(Ok(()), Err)?;
         let head = self.follower.get().and_then(|(it, _)| it.borrow().head);
         if head.is_some_and(|it| it.is_new && it.received_at.elapsed() < MAX_UNCHECKED_GAP) {
             return Ok(());
         }
-        let is_required =
-            head.is_none() && !self.state_file.has_reached_head.load(Ordering::Relaxed);
         let mut comparison = self.comparison.lock().await;
         let result = match &*comparison {
             Some((ended_at, result)) if ended_at.elapsed() < COMPARISON_LIFETIME => result.clone(),
             // The chunks of one file must not each wait for the timeout.
-            Some((ended_at, Err(error)))
-                if is_required && ended_at.elapsed() < MAX_COMPARISON_WAIT =>
-            {
+            Some((ended_at, Err(error))) if ended_at.elapsed() < FAILED_COMPARISON_LIFETIME => {
                 Err(error.clone())
             }
             _ => {
                 // The future is large and rarely needed.
-                let result = Box::pin(self.compare_state_file(is_required)).await?;
+                let result = Box::pin(self.compare_state_file()).await?;
                 comparison.insert((Instant::now(), result)).1.clone()
             }
         };
-        if is_required { Ok(result?) } else { Ok(()) }
+        Ok(result?)
     }
 
-    /// The outer error is a refusal of the record. If `is_required`, it retries until the timeout.
-    async fn compare_state_file(
-        &self,
-        is_required: bool,
-    ) -> Result<Result<(), UncomparedStateFile>> {
-        let deadline = self.compute_deadline(if is_required {
-            self.get_timeout()
-        } else {
-            MAX_COMPARISON_WAIT
-        });
+    /// The outer error is a refusal of the record. It retries until the timeout.
+    async fn compare_state_file(&self) -> Result<Result<(), UncomparedStateFile>> {
+        let deadline = self.compute_deadline(self.get_timeout());
         let mut reason = "too few nodes have answered in time".to_owned();
         let search = || search_for_lost_blocks(&self.client, &self.state_file);
         while let Ok(result) = timeout_at(deadline, search()).await {
@@ -192,9 +180,6 @@ impl LogReader {
             match result {
                 Err(error) if !is_refusal(&error) => reason = format!("{error:#}"),
                 result => return result.map(Ok),
-            }
-            if !is_required {
-                break;
             }
             sleep(COMPARISON_RETRY_DELAY).await;
         }

@@ -26,6 +26,7 @@ impl LogSource for Client {
     async fn fetch_latest_header(&self) -> Result<LogHeader> {
         let header = Client::fetch_latest_header(self).await?;
         self.check_generation().await.map_err(ClientError::from)?;
+        self.check_header(&header).await?;
         Ok(header)
     }
 

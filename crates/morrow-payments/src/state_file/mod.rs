@@ -25,7 +25,6 @@ mod trust;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
@@ -61,9 +60,6 @@ type Job = Box<dyn FnOnce(Option<&mut Tables>) -> (Reply, Result<()>) + Send>;
 #[derive(Clone)]
 pub struct StateFile {
     pub(crate) account: Arc<Account>,
-    /// Whether a follower has reached the end of the log since the record was opened. It is here
-    /// because a service replaces its payer at each reload.
-    pub(crate) has_reached_head: Arc<AtomicBool>,
     activity: watch::Receiver<Activity>,
     jobs: mpsc::Sender<Job>,
     /// Dropped after `jobs`, whose closing ends the thread.
@@ -109,7 +105,6 @@ impl StateFile {
             })?;
         Ok(Self {
             account,
-            has_reached_head: Arc::default(),
             activity,
             jobs,
             _thread: Arc::new(JoinOnDrop(Some(thread))),

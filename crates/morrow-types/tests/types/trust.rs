@@ -37,6 +37,21 @@ fn certify_header(header: LogHeader, generation: Digest, key_seed: u8) -> Certif
     }
 }
 
+/// Signs with the key of genesis.
+fn certify_handover(configuration: Configuration, height: u64) -> Handover {
+    let header = LogHeader {
+        proposal: configuration.compute_digest(),
+        lanes_digest: hash_lane_indexes(&[]),
+        ..create_header(height, configuration.change.epoch)
+    };
+    Handover {
+        certified: certify_header(header, configuration.change.network, 1),
+        lane_indexes: Vec::new(),
+        earlier_links: Vec::new(),
+        configuration: Arc::new(configuration),
+    }
+}
+
 /// Each of `handovers` is a height and a key seed. Their epochs count from 1.
 fn create_table(handovers: &[(u64, u8)]) -> TrustTable {
     let mut table = Fixture::new().genesis.to_trust_table().unwrap();
@@ -54,6 +69,7 @@ fn create_generation_row(table: &TrustTable, kept_height: u64, number: u8) -> Tr
         first_height: Height(kept_height + 1),
         generation: Digest([number; 32]),
         epoch: table.get_last_row().epoch + 1,
+        handover_ms: CREATED_MS + 1000,
         min_timestamp_ms: number.into(),
         ..kept_row.clone()
     }
@@ -134,17 +150,7 @@ fn retired_key_certifies_no_other_members_and_no_later_epoch() {
     ] {
         let mut configuration = Configuration::from_genesis(&fixture.genesis);
         (configuration.change.epoch, configuration.threshold) = (epoch, deal_key(seed).public);
-        let header = LogHeader {
-            proposal: configuration.compute_digest(),
-            lanes_digest: hash_lane_indexes(&[]),
-            ..create_header(height, epoch)
-        };
-        let handover = Handover {
-            certified: certify_header(header, fixture.network.id, 1),
-            lane_indexes: Vec::new(),
-            earlier_links: Vec::new(),
-            configuration: Arc::new(configuration),
-        };
+        let handover = certify_handover(configuration, height);
         assert_eq!(handover.verify(&fixture.network, &fixture.keys), Ok(()));
         assert!(
             verifier.add_handover(&handover).is_err(),
@@ -239,4 +245,34 @@ fn kept_segments_exclude_the_blocks_that_an_earlier_release_has_abandoned() {
     };
     let results = [kept, abandoned].map(|it| verifier.verify_certified(&certify_header(it, id, 1)));
     assert_eq!(results, [Ok(()), Err(ProofError::Withdrawn(Height(15)))]);
+}
+
+#[test]
+fn retired_key_certifies_no_time_after_its_handover() {
+    let table = create_table(&[(10, 2)]);
+    let (id, verifier) = (table.get_network_id(), LogVerifier::new(table).unwrap());
+    let results = [10, 11].map(|offset_ms| {
+        let header = LogHeader {
+            timestamp_ms: CREATED_MS + offset_ms,
+            ..create_header(5, 0)
+        };
+        verifier.verify_certified(&certify_header(header, id, 1))
+    });
+    assert_eq!(results, [Ok(()), Err(ProofError::Withdrawn(Height(5)))]);
+}
+
+/// Such a handover could name any members, and so make a validator erase its fresh share.
+#[test]
+fn stolen_key_certifies_no_handover_into_the_epoch_of_the_next_generation() {
+    let (mut table, fixture) = (create_table(&[]), Fixture::new());
+    let row = TrustRow {
+        group_key: deal_key(2).public.get_group_key(),
+        ..create_generation_row(&table, 20, 7)
+    };
+    let mut configuration = Configuration::from_genesis(&fixture.genesis);
+    configuration.change.epoch = row.epoch;
+    table.add_generation(row).unwrap();
+    let handover = certify_handover(configuration, 5);
+    let result = LogVerifier::new(table).unwrap().add_handover(&handover);
+    assert!(result.is_err(), "{result:?}");
 }

@@ -27,8 +27,10 @@ use super::{TestLog, deal_members, split_block};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
     Honest,
-    /// It fails every call.
+    /// It fails every call but that for its status.
     Unavailable,
+    /// It fails the call for its status too.
+    Stopped,
     /// It never returns from a call.
     Frozen,
     /// It sends heartbeats and the first chunk of a block, and nothing else.
@@ -193,7 +195,9 @@ impl MockValidator {
     async fn accept_call(&self) -> Result<(), Status> {
         self.call_count.fetch_add(1, Ordering::SeqCst);
         match self.behavior {
-            Behavior::Unavailable => Err(Status::unavailable("stopping\n\u{1b}[2J")),
+            Behavior::Unavailable | Behavior::Stopped => {
+                Err(Status::unavailable("stopping\n\u{1b}[2J"))
+            }
             Behavior::Frozen => std::future::pending().await,
             _ => Ok(()),
         }
@@ -203,6 +207,7 @@ impl MockValidator {
         match self.behavior {
             Behavior::Lagging => None,
             Behavior::Abandoned { .. } => log.previous_handover.as_ref(),
+            Behavior::AbandonedReceipts => log.previous_handover.as_ref().or(log.handover.as_ref()),
             _ => log.handover.as_ref(),
         }
     }
@@ -470,6 +475,9 @@ impl Validator for MockValidator {
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
+        if self.behavior == Behavior::Stopped {
+            return Err(Status::unavailable("stopped"));
+        }
         if let Behavior::SlowStatus(delay_ms) = self.behavior {
             sleep(Duration::from_millis(delay_ms)).await;
         }

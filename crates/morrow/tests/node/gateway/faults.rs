@@ -160,13 +160,18 @@ fn stopped_network_gives_unknown_results_and_stored_receipts() {
             "may or may not be paid",
         );
     }
+    assert_eq!(client.pay_reference("r1", 1), (200, receipt.clone()));
     for index in 0..2 {
         network.stop_validator(index, Signal::KILL);
     }
     client.wait_for_status("GET /healthz", 200);
-    assert_eq!(client.pay_reference("r1", 1), (200, receipt));
+    // Without any node, the gateway cannot tell an outage from a generation that has lost r1.
+    wait_until("the receipt is withheld", || {
+        client.pay_reference("r1", 1).0 != 200
+    });
     network.start_validators(0..4);
     client.wait_for_status("GET /readyz", 200);
+    assert_eq!(client.pay_until_acknowledged(1..=1), [receipt]);
     assert_paid_once(&network, &account, 2, &client.pay_until_acknowledged(1..=2));
 }
 

@@ -203,7 +203,7 @@ fn reload_during_an_outage_does_not_change_whether_receipts_are_served() {
     let account = Account::generate(&network, "bank");
     let mut gateway = GatewayProcess::start(&network, &account, "");
     let expected = (200, gateway.client.pay_until_acknowledged(1..=1).remove(0));
-    for index in 0..4 {
+    for index in 2..4 {
         network.stop_validator(index, Signal::KILL);
     }
     gateway.reload_config();
@@ -213,6 +213,11 @@ fn reload_during_an_outage_does_not_change_whether_receipts_are_served() {
     );
     assert_eq!(gateway.client.look_up("r1"), expected);
 
+    for index in 0..2 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    gateway.reload_config();
+    assert_eq!(gateway.client.look_up("r1").0, 503);
     gateway.stop(Signal::KILL);
     let gateway = GatewayProcess::spawn(&network, &account, 0, "--timeout 2");
     gateway.reload_config();
@@ -227,7 +232,12 @@ fn gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
     gateway.client.pay_until_acknowledged(1..=1);
     send_signal(gateway.child.id(), Signal::STOP);
     restore_backups(&mut network);
+    for index in 0..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
     send_signal(gateway.child.id(), Signal::CONT);
+    assert_eq!(gateway.client.look_up("r1").0, 503);
+    network.start_validators(0..4);
     wait_until("the gateway exits", || {
         gateway.child.try_wait().unwrap().is_some()
     });
