@@ -167,9 +167,9 @@ pub struct Status {
     pub is_guarded: bool,
     /// How often the validator expects a block.
     pub mode: Mode,
-    /// What the delay estimate adds to the view timeout.
+    /// What the delay estimate or a series of failed turns adds to the view timeout.
     pub backoff_ms: u64,
-    /// What replaces the delay bound in the timeouts of views. It is at least that bound.
+    /// The message delay that the quorum round trip suggests. It is at least the delay bound.
     pub delay_estimate_ms: u64,
     /// The longest round trip to the fastest quorum, with the checks and syncs at both ends. `None`
     /// while no quorum answers.

@@ -47,8 +47,10 @@ impl Membership {
 
     /// Returns the age up to which a block or a vote is recent, if messages take `delay_estimate_ms`.
     pub fn get_max_recent_age(&self, delay_estimate_ms: u64) -> Duration {
-        let mut parameters = self.configuration.change.parameters;
-        parameters.delay_bound_ms = parameters.delay_bound_ms.max(delay_estimate_ms);
+        let parameters = self.configuration.change.parameters;
+        let [delay_bound, estimate] =
+            [parameters.delay_bound_ms, delay_estimate_ms].map(Duration::from_millis);
         morrow_service::health::get_max_recent_age(parameters)
+            + morrow_core::get_stall_allowance(delay_bound, estimate)
     }
 }

@@ -1,4 +1,4 @@
-//! Raises the delay estimate when turns keep failing although the quorum round trip allows them.
+//! Lengthens the timeouts when turns keep failing although the quorum round trip allows them.
 //!
 //! That happens if hostile validators answer queries promptly and withhold their votes. No validator
 //! can tell such a turn from that of a hostile proposer. But hostile proposers rarely have many turns
@@ -7,9 +7,17 @@
 
 use std::time::Duration;
 
-/// Beyond the delay that the slowest peer explains, a failure adds only this fraction of the delay.
+use morrow_types::Network;
+
+use super::delays::{DELAY_BOUND, get_max_delay_estimate};
+use crate::io::DeltaPercent;
+
+/// The backoff doubles only up to this delay. While an honest validator is absent, hostile ones can
+/// fail every turn and claim to be slow, and their turns after its return then last this long.
+const MAX_DOUBLED_DELAY: DeltaPercent = DeltaPercent(400);
+/// Beyond that limit, or the delay that the slowest peer explains, a failure adds only this fraction.
 /// Blocks then still finalize if the round trips miss a cause of delay.
-const UNEXPLAINED_GROWTH_DIVISOR: u32 = 16;
+const SLOW_GROWTH_DIVISOR: u32 = 16;
 
 /// The delay estimates that the measured round trips call for.
 #[derive(Clone, Copy)]
@@ -22,6 +30,7 @@ pub(super) struct MeasuredDelays {
 
 pub(super) struct Backoff {
     min_failure_count: u32,
+    delay_bound: Duration,
     max_delay: Duration,
     delay: Duration,
     /// The turns that have failed since the last success.
@@ -29,16 +38,18 @@ pub(super) struct Backoff {
 }
 
 impl Backoff {
-    pub fn new(min_failure_count: u32, max_delay: Duration) -> Self {
+    pub fn new(network: &Network, min_failure_count: u32) -> Self {
+        let delay_bound = network.get_delay(DELAY_BOUND.0);
         Self {
             min_failure_count,
-            max_delay,
-            delay: Duration::ZERO,
+            delay_bound,
+            max_delay: get_max_delay_estimate(network),
+            delay: delay_bound,
             failure_count: 0,
         }
     }
 
-    /// Returns the least delay estimate that the failed turns call for.
+    /// Returns the least timeout unit that the failed turns call for.
     pub fn get_delay(&self) -> Duration {
         self.delay
     }
@@ -46,22 +57,22 @@ impl Backoff {
     pub fn record_failure(&mut self, measured: MeasuredDelays) {
         self.failure_count = self.failure_count.saturating_add(1);
         if self.failure_count >= self.min_failure_count {
-            let failed_delay = self.delay.max(measured.quorum);
             // Hostile proposers reach the first step most often, so it is smaller.
             let is_first_step = self.failure_count == self.min_failure_count;
             let step = if is_first_step {
-                failed_delay / 2
+                self.delay / 2
             } else {
-                failed_delay
+                self.delay
             };
-            self.delay = (failed_delay + step)
+            self.delay = (self.delay + step)
                 .min(measured.slowest_peer)
-                .max(failed_delay + failed_delay / UNEXPLAINED_GROWTH_DIVISOR)
+                .min(MAX_DOUBLED_DELAY.to_duration(self.delay_bound))
+                .max(self.delay + self.delay / SLOW_GROWTH_DIVISOR)
                 .min(self.max_delay);
         }
     }
 
-    /// `needed_delay` is the least delay estimate with which the turn would have met its deadline.
+    /// `needed_delay` is the least timeout unit with which the turn would have met its deadline.
     pub fn record_success(&mut self, measured: MeasuredDelays, needed_delay: Duration) {
         self.failure_count = 0;
         // Turns vary, so a backoff that is still needed keeps a margin.
@@ -70,6 +81,8 @@ impl Backoff {
         } else {
             Duration::ZERO
         };
-        self.delay = min_delay.clamp(self.delay * 2 / 3, self.delay);
+        self.delay = min_delay
+            .clamp(self.delay * 2 / 3, self.delay)
+            .max(self.delay_bound);
     }
 }

@@ -81,10 +81,15 @@ pub const ANSWER_HEARTBEATS: u32 = 12;
 /// only as long. A validator that is cut off then stops reporting itself caught up.
 pub const STALLED_ANSWER_HEARTBEATS: u32 = 3;
 
-/// Returns the limit of the delay estimate. It does not shrink with Δ, because only a block can
-/// correct a Δ that is far too small.
+/// Returns the limit of the delay estimate and of the backoff. It does not shrink with Δ, because only
+/// a block can correct a Δ that is far too small.
 pub fn get_max_delay_estimate(network: &Network) -> Duration {
     network.get_delay(2000).max(Duration::from_secs(2))
+}
+
+/// Returns how much longer blocks may be apart at `delay_estimate` before they count as stalled.
+pub fn get_stall_allowance(delay_bound: Duration, delay_estimate: Duration) -> Duration {
+    delay_estimate.saturating_sub(delay_bound) * 10
 }
 
 /// Returns how long a validator may broadcast nothing before it sends a heartbeat. At the default

@@ -73,6 +73,11 @@ impl RoundTripMonitor {
         self.slowest_delay
     }
 
+    /// Returns how long the latest answer of `peer` took.
+    pub fn get_answer_time(&self, peer: ValidatorIndex) -> Duration {
+        self.peers[peer.as_usize()].answer_times[0]
+    }
+
     pub fn record_sync_wait(&mut self, wait: Duration) {
         self.sync_waits.pop_front();
         self.sync_waits.push_back(wait);

@@ -36,7 +36,7 @@ struct ViewTimes {
 
 /// What decides when every timeout and deadline of a turn ends.
 struct Timeouts {
-    delay_estimate: Duration,
+    unit: Duration,
     combining_since: Option<Duration>,
 }
 
@@ -50,7 +50,7 @@ impl Timeouts {
         started_at: Duration,
         timeout: DeltaPercent,
     ) -> bool {
-        let deadline = started_at + timeout.to_duration(self.delay_estimate);
+        let deadline = started_at + timeout.to_duration(self.unit);
         io.poll_timer(timer, deadline) && self.combining_since.is_none_or(|time| time > deadline)
     }
 }
@@ -89,10 +89,7 @@ impl Pacemaker {
             turns: PendingTurns::default(),
             skip_list: Box::new(AgreedList::new(io.network, io.index, timing.skip_views)),
             round_trips: RoundTripMonitor::new(io.network.validator_count),
-            backoff: Backoff::new(
-                timing.backoff_failure_count,
-                get_max_delay_estimate(&io.network),
-            ),
+            backoff: Backoff::new(&io.network, timing.backoff_failure_count),
             claimed_delay: Duration::ZERO,
             has_new_failure: false,
             combining_since: None,
@@ -231,14 +228,15 @@ impl Pacemaker {
     }
 }
 
-/// The delay estimate, which replaces Δ in the timeouts and deadlines of views.
+/// The measurements that timeouts follow.
 impl Pacemaker {
-    pub fn get_delay_estimate(&self, io: &Context) -> Duration {
-        self.get_measured_delay(io).max(self.backoff.get_delay())
+    /// Returns what replaces Δ in the timeouts and deadlines of turns.
+    fn get_timeout_unit(&self, io: &Context) -> Duration {
+        self.get_delay_estimate(io).max(self.backoff.get_delay())
     }
 
-    /// Returns the estimate without the backoff.
-    fn get_measured_delay(&self, io: &Context) -> Duration {
+    /// Returns the message delay that the quorum round trip suggests. It is at least Δ.
+    pub fn get_delay_estimate(&self, io: &Context) -> Duration {
         self.estimate_delay(io, self.round_trips.get_quorum_delay())
     }
 
@@ -266,7 +264,7 @@ impl Pacemaker {
     }
 
     /// Takes the `claim` of `peer`. `queried_at` is the time of the own query that it answers, if any.
-    /// Returns whether the delay estimate has fallen, so that a timeout may have ended.
+    /// Returns whether the timeout unit has fallen, so that a timeout may have ended.
     pub fn receive_claim(
         &mut self,
         io: &Context,
@@ -274,13 +272,13 @@ impl Pacemaker {
         claim: &HealthClaim,
         queried_at: Option<Duration>,
     ) -> bool {
-        let previous_estimate = self.get_delay_estimate(io);
+        let previous_unit = self.get_timeout_unit(io);
         self.round_trips.record_claim(peer, claim);
         if let Some(queried_at) = queried_at {
             self.round_trips.record_answer(io, peer, queried_at);
         }
         self.round_trips.update_quorum_delay(io);
-        self.get_delay_estimate(io) < previous_estimate
+        self.get_timeout_unit(io) < previous_unit
     }
 
     /// Returns whether the next health query should leave early: the links may have become slow, or
@@ -298,9 +296,21 @@ impl Pacemaker {
 
 /// Timeouts. Each `poll_` method returns whether its timeout has ended, and otherwise sets a timer.
 impl Pacemaker {
-    /// Returns `delay` with the delay estimate in place of Δ.
+    /// Returns `delay` with the timeout unit in place of Δ.
     pub fn get_delay(&self, io: &Context, delay: DeltaPercent) -> Duration {
-        delay.to_duration(self.get_delay_estimate(io))
+        delay.to_duration(self.get_timeout_unit(io))
+    }
+
+    /// Returns the wait after which messages count as lost. Losses raise the backoff, so it omits that.
+    pub fn get_resend_delay(&self, io: &Context) -> Duration {
+        RESEND_PERIOD.to_duration(self.get_delay_estimate(io))
+    }
+
+    /// Returns how far the link to `peer` alone exceeds a round trip of 2Δ.
+    pub fn get_link_excess(&self, io: &Context, peer: ValidatorIndex) -> Duration {
+        self.round_trips
+            .get_answer_time(peer)
+            .saturating_sub(io.get_delay(ROUND_TRIP))
     }
 
     pub fn set_combining_start(&mut self, started_at: Option<Duration>) {
@@ -309,7 +319,7 @@ impl Pacemaker {
 
     fn get_timeouts(&self, io: &Context) -> Timeouts {
         Timeouts {
-            delay_estimate: self.get_delay_estimate(io),
+            unit: self.get_timeout_unit(io),
             combining_since: self.combining_since,
         }
     }
@@ -320,7 +330,7 @@ impl Pacemaker {
             .times
             .opened_at
             .or(has_voted.then_some(self.times.entered_at)))
-        .is_some_and(|since| io.now >= since + self.get_delay(io, RESEND_PERIOD))
+        .is_some_and(|since| io.now >= since + self.get_resend_delay(io))
     }
 
     /// Polls the timeout of an ordinary view.
@@ -418,7 +428,7 @@ impl Pacemaker {
             });
         for outcome in outcomes {
             let measured = MeasuredDelays {
-                quorum: self.get_measured_delay(io),
+                quorum: self.get_delay_estimate(io),
                 slowest_peer: self.estimate_delay(io, self.round_trips.get_slowest_delay()),
             };
             match outcome {

@@ -55,15 +55,16 @@ fn crash_of_a_peer_makes_the_estimate_follow_a_slow_one() {
 }
 
 #[test]
-fn failed_turns_that_no_round_trip_explains_raise_the_estimate_slowly() {
+fn failed_turns_that_no_round_trip_explains_raise_the_timeouts_slowly() {
     let mut cluster = Cluster::start_all(4);
     cluster.run_for(3500);
     cluster.set_filter(|_, _, message| !matches!(message, Message::Propose { .. }));
     cluster.run_for(5000);
-    assert!((110..250).contains(&get_estimate_ms(&cluster)));
+    assert!((30..450).contains(&cluster.get_status(0).backoff_ms));
     cluster.run_for(150_000);
-    assert_eq!(get_estimate_ms(&cluster), 2000);
+    assert_eq!(cluster.get_status(0).backoff_ms, 5700);
+    assert_eq!(get_estimate_ms(&cluster), 100);
     cluster.heal();
     cluster.run_for(15_000);
-    assert_eq!(get_estimate_ms(&cluster), 100);
+    assert_eq!(cluster.get_status(0).backoff_ms, 0);
 }
