@@ -20,7 +20,7 @@ pub(super) enum Tactic {
     Inflate,
     Deflate,
     /// Only the coordinator deflates. The other members become inactive and return in turn, which
-    /// suspends the honest validators' backoff.
+    /// would defeat any rule that shortens the timeouts when a peer returns.
     Flap,
 }
 

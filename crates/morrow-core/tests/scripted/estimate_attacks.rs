@@ -82,10 +82,10 @@ fn one_raised_estimate_fails_no_guarded_view() {
                 matches!(message, Message::Propose { .. })
             });
             cluster.run_until(|cluster| cluster.get_status(1).view == view);
-            let estimates_ms = [0, 1].map(|index| cluster.get_status(index).delay_estimate_ms);
+            let timeouts_ms = [0, 1].map(|index| 300 + cluster.get_status(index).backoff_ms);
             assert!(
-                estimates_ms[0] > 5 * estimates_ms[1],
-                "estimates_ms={estimates_ms:?}"
+                timeouts_ms[0] > 3 * timeouts_ms[1],
+                "timeouts_ms={timeouts_ms:?}"
             );
             let recovery_ms = measure_recovery_ms(&mut cluster);
             assert_eq!(
@@ -121,11 +121,10 @@ fn block_follows_a_partition_with_failed_turns_within_five_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_false_claim_during_a_partition_does_not_delay_the_recovery() {
+fn false_claim_during_a_partition_does_not_delay_the_recovery() {
     let times_ms = measure_recoveries_from_a_partition(5);
     assert!(
         times_ms.iter().all(|time| *time < 5000),
-        "known issue: times_ms={times_ms:?}"
+        "times_ms={times_ms:?}"
     );
 }
