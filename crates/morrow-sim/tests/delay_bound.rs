@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{generate, sweep_without_violation};
+use common::{disable_delay_estimate, generate, sweep_without_violation};
 
 /// It leaves 7 ms of Δ for jitter, signing and the check of the shares.
 const STEP_MS: u64 = 93;
@@ -17,6 +17,7 @@ fn no_honest_view_fails_if_a_link_and_a_sync_together_take_just_under_the_delay_
             scenario.network.round_trip_ms = vec![vec![2 * (STEP_MS - sync_ms)]];
             scenario.network.delay_spike_ppm = 0;
             scenario.load.rate = 50;
+            disable_delay_estimate(&mut scenario);
             let machine = &mut scenario.machine;
             (machine.sync_us, machine.sync_jitter_percent) = (1_000 * sync_ms, 0);
             (machine.slow_machine_percent, machine.preemption_percent) = (0, 0);
@@ -24,4 +25,14 @@ fn no_honest_view_fails_if_a_link_and_a_sync_together_take_just_under_the_delay_
             scenario
         });
     }
+}
+
+#[test]
+fn attacks_on_links_just_under_the_delay_bound_need_no_raised_timeout() {
+    let summary = sweep_without_violation(300, |seed| {
+        let mut scenario = generate("slow-links", seed, 4 + seed as usize % 7, 60);
+        disable_delay_estimate(&mut scenario);
+        scenario
+    });
+    assert!(summary.counters.guarded_views > 20);
 }

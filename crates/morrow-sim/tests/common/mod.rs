@@ -8,11 +8,25 @@ pub fn generate(name: &str, seed: u64, validators: usize, views: u64) -> Scenari
     Scenario::generate(name, seed, validators, views).unwrap()
 }
 
+/// Keeps every timeout at its multiple of Δ. A raised estimate would hide a timeout that is too short.
+pub fn disable_delay_estimate(scenario: &mut Scenario) {
+    let timing = scenario.timing.get_or_insert_default();
+    (timing.round_trip_gain_percent, timing.backoff_failure_count) = (0, u32::MAX);
+}
+
 /// Runs `scenario` and asserts that it breaks no promise.
 pub fn run_without_violation(scenario: &Scenario) -> Report {
     let report = run_strictly(scenario).unwrap();
     assert_no_violation(scenario, &report);
     report
+}
+
+/// Applies the checks of [`run_without_violation`] to the `report` of a traced run.
+pub fn check_traced_report(scenario: &Scenario, report: &Report) {
+    assert_no_violation(scenario, report);
+    if report.counters.preempted_turns > 0 {
+        run_without_violation(scenario);
+    }
 }
 
 /// Runs one scenario per seed and asserts that none breaks a promise.
