@@ -15,10 +15,22 @@ without a warning. The creation time of `votes.log` identifies an inode, and not
 | Renew the id at each start | After a shared power cut, more than f validators can start before their volumes are mounted. None of them can vote, yet all would have voided their real directories. |
 | **A serial and a nonce, renewed before the first vote, every 5 s and at a stop** | |
 
-The data directory is written first, so only a key directory is ever behind after a crash. A renewal takes the key directory's serial plus one, and does not count up from the data directory's.
+The data directory is written first, so only a key directory is ever behind after a crash. A renewal first copies an id that is ahead to the key directory.
 Otherwise two crashes in a row would lift a directory above its later replacement. The nonce separates the two if their serials are equal.
 
 A renewal costs four syncs. Only a run's first vote waits for one. A read-only key directory gets a warning and no protection, because 0.4.0 voted with one.
+
+## Faults of the first version
+
+A model that had written none of it found these, the first four on real processes.
+
+| Fault | Fix |
+|---|---|
+| A machine was rebuilt from its key backup, and voted before its volume was attached. The serials began again at 1, so the outdated volume was ahead and counted as current. | The serial is at least the wall clock. Only detection after such a restore depends on that clock. A random id for each directory would need none, but a read-only key directory would then make every restart after a wipe lost state. |
+| The id was opened for writing, so a key directory that became read-only after a vote failed every start. | It is opened for reading. |
+| Renewals went to the descriptor of a key directory that a restore had moved aside. | Each renewal opens the path. |
+| A refused `recover approve` on an unmounted volume outdated the real one, and so voided the member's report. | Only a step that succeeds renews. |
+| Beside an older key directory, a renewal gave its serial a second nonce. If it then failed, the current key directory took the data for lost. | An interrupted renewal is completed before the next, so no serial is used twice. |
 
 ## What stays an assumption
 

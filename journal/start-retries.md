@@ -16,6 +16,15 @@ A service retries for 15 s, and then exits with 75, which the unit restarts.
 
 A locked data directory is not retried, because a second process with the same key should not wait to take over.
 
+## Faults of the first version
+
+| Fault | Fix |
+|---|---|
+| One start tried a wrong PIN on the share and on both cards, and three attempts lock many tokens. Beside a pending upgrade, release 0.4.1 tried it 99 times in about 80 s. | A process never runs a denied command again. An upgrade's check passes the 77 on, and is repeated only when its files change. |
+| A key service that failed at a switch left `protocol-version` unwritten. A restart then ran the earlier binary, and 0.4.1 does not retry. | A selected binary records its version first. |
+| A key volume that stalled for 10 s at a switch ended the validator with code 1. | The switch proceeds, as after a crash. |
+| An upgrade's check refused a read-only key directory, although the validator votes with one. | It omits that test. |
+
 ## Tests
 
 `start_waits_for_its_port` and its neighbors in `startup.rs`.

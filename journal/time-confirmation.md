@@ -38,6 +38,7 @@ The limit is a voter's rule, so it changes no header. Ending the automatic confi
 - A voter's range reaches from the peers' time to its own. With its own time unconfirmed, hostile leaders could have climbed that range by a day in each block, so it then ends at the peers' time.
 - Only `/readyz` and its metric fail during a step. Clients route by `is_ready`, and block time is right if the step is wrong.
 - The network clock forgets a corrected step only after 32 blocks, so the signal also needs the validator's own clock to be ahead.
+- A generation sets block time without a proposal, and so at first escaped the limit: under clocks a year ahead, it misdated every later receipt. Its approval now needs the same confirmation. `recover rehearse` omits that.
 - `devnet` confirms the time itself, because a development network is often down for days.
 
 ## Tests

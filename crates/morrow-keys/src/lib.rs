@@ -18,6 +18,6 @@ pub use group_keys::{load_group_keys, save_group_keys};
 pub use identity::StoredIdentity;
 use key_directory::list_directory;
 pub use key_directory::{KeyDirectory, process_all};
-pub use sealing::{SealingConfig, create_sealed_file, read_sealed_file};
+pub use sealing::{AccessDenied, SealingConfig, create_sealed_file, read_sealed_file};
 pub use shares::{MemberKeys, StoredShare, get_share_label, save_epoch_keys};
 pub use validator_keys::{GENESIS_SHARE_LABEL, ValidatorKeys, decode_secret};

@@ -3,6 +3,8 @@
 //! A sealed file is the line `morrow-sealed-1 LABEL`, followed by the command's output. The label
 //! selects the wrapping key, so that destroying one such key erases every copy of one secret.
 
+use std::collections::BTreeSet;
+use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::num::NonZeroU32;
@@ -24,13 +26,31 @@ const LABEL_VARIABLE: &str = "MORROW_KEY_LABEL";
 /// Below the capacity of a pipe, so that the input can be written before the command starts.
 const MAX_SEALED_BYTES: usize = 4000;
 const DEFAULT_TIMEOUT_SECONDS: u32 = 20;
-/// `EX_NOPERM`, for a wrong PIN that must not be tried again, and a shell's codes for a bad program.
-const PERMANENT_EXIT_CODES: [i32; 3] = [77, 126, 127];
+/// A shell's codes for a bad program.
+const PERMANENT_EXIT_CODES: [i32; 2] = [126, 127];
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A process that the command has started may keep its standard error open.
 const DIAGNOSTICS_TIMEOUT: Duration = Duration::from_millis(250);
 /// Key files are hexadecimal, and each of their secrets has at least twice this many digits.
 const MIN_REDACTED_DIGITS: usize = 32;
+
+/// The commands that this process must not run again, for any key file.
+static DENIED_COMMANDS: Mutex<BTreeSet<Vec<String>>> = Mutex::new(BTreeSet::new());
+
+/// A sealing command has reported a wrong PIN. Further attempts could lock the token.
+#[derive(Debug)]
+pub struct AccessDenied;
+
+impl AccessDenied {
+    /// `EX_NOPERM`.
+    pub const EXIT_CODE: i32 = 77;
+}
+
+impl fmt::Display for AccessDenied {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("access was denied, so this process does not run the command again")
+    }
+}
 
 /// The `[sealing]` table. Each command is a program with its arguments, and filters standard input
 /// to standard output.
@@ -146,6 +166,8 @@ fn run_filter(
         input.len() <= MAX_SEALED_BYTES,
         "its input is above the limit of {MAX_SEALED_BYTES} bytes"
     );
+    let lock_denied_commands = || DENIED_COMMANDS.lock().expect("no holder panics");
+    ensure!(!lock_denied_commands().contains(command), AccessDenied);
     let (reader, mut writer) = io::pipe()?;
     writer.write_all(input)?;
     drop(writer);
@@ -195,7 +217,10 @@ fn run_filter(
     if let Some(line) = last_line.lock().expect("no holder panics").take() {
         error = anyhow!("{error:#}; its last line on standard error was {line:?}");
     }
-    Err(if is_permanent {
+    Err(if code == Some(AccessDenied::EXIT_CODE) {
+        lock_denied_commands().insert(command.to_vec());
+        error.context(AccessDenied)
+    } else if is_permanent {
         error
     } else {
         Unavailable::wrap_error(error)

@@ -12,6 +12,12 @@ use crate::{Config, Setup};
 /// on open files, and that every key file loads and can be erased. It binds no port and does not
 /// open the data directory, so the validator may be running.
 pub fn check_setup(setup: &Setup) -> Result<()> {
+    check_voting_setup(setup)?;
+    setup.keyring.check_erasability()
+}
+
+/// Like [`check_setup`], and accepts a key directory in which no key could be replaced.
+pub(crate) fn check_voting_setup(setup: &Setup) -> Result<()> {
     reserve_descriptors(setup.keyring.roster.count_validators())?;
     check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
     setup.keyring.check_files()?;

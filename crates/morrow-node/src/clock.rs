@@ -22,12 +22,16 @@ impl Clock {
     }
 
     pub fn get_now(&self) -> Now {
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now {
             monotonic: read_monotonic_clock() - self.0,
-            unix_ms: unix_time.as_millis() as u64,
+            unix_ms: read_unix_ms(),
         }
     }
+}
+
+pub fn read_unix_ms() -> u64 {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    unix_time.as_millis() as u64
 }
 
 fn read_monotonic_clock() -> Duration {

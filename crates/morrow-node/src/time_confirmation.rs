@@ -9,8 +9,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use humantime::format_rfc3339_seconds;
 use morrow_core::Input;
-use morrow_types::UnconfirmedTime;
+use morrow_types::{
+    Generation, Network, UnconfirmedTime, is_time_confirmed, needs_time_confirmation,
+};
 
+use crate::clock::read_unix_ms;
 use crate::driver::InputSender;
 use crate::snapshot::Snapshot;
 
@@ -47,6 +50,27 @@ pub fn confirm_time(data_directory: &Path, true_time: SystemTime) -> Result<()> 
         anyhow::Ok(File::open(data_directory)?.sync_all()?)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Fails if `generation` advances block time by over a day, unless the operator has confirmed the
+/// wall clock, against which an approval checks the generation's time.
+pub fn check_generation_time(
+    data_directory: &Path,
+    network: &Network,
+    generation: &Generation,
+) -> Result<()> {
+    let block_ms = (generation.get_kept_header()).map_or(0, |header| header.timestamp_ms);
+    if !needs_time_confirmation(block_ms, generation.min_timestamp_ms) {
+        return Ok(());
+    }
+    let path = data_directory.join(FILE_NAME);
+    let operator_ms =
+        read_confirmation(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        is_time_confirmed(network, operator_ms, read_unix_ms()),
+        "the generation resumes over a day after its kept block; run `morrow confirm-time` if this machine's clock is right, or else correct the clocks and propose again"
+    );
+    Ok(())
 }
 
 fn read_confirmation(path: &Path) -> Result<Option<u64>> {

@@ -100,10 +100,17 @@ impl DirectoryIds {
 
     /// Makes every other copy of the data directory outdated. `nonce` must be random. Call it after
     /// [`Self::void_outdated_votes`], and before the first vote of a run.
-    pub fn renew_ids(&self, nonce: [u8; 16]) -> Result<()> {
-        let read_serial = |file: &IdFile| file.read_id().map(|id| id.unwrap_or_default().serial);
-        // Repeated crashes must not raise the serial above that of the next renewal elsewhere.
-        let serial = read_serial(&self.data)?.max(read_serial(&self.keys)?.saturating_add(1));
+    ///
+    /// The serial is at least `unix_ms`, because a restored key directory has forgotten later serials.
+    /// A wrong clock cannot make the current directory outdated.
+    pub fn renew_ids(&self, nonce: [u8; 16], unix_ms: u64) -> Result<()> {
+        let data = self.data.read_id()?.unwrap_or_default();
+        let keys = self.keys.read_id()?.unwrap_or_default();
+        // Otherwise repeated crashes could raise this directory above one that later replaces it.
+        if data.serial > keys.serial {
+            self.keys.write_id(data)?;
+        }
+        let serial = unix_ms.max(data.serial.max(keys.serial).saturating_add(1));
         let id = DirectoryId { serial, nonce };
         self.data.write_id(id)?;
         self.keys.write_id(id)

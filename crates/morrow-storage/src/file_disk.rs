@@ -25,7 +25,15 @@ const PREALLOCATION_STEP_BYTES: usize = 4096;
 pub struct FileDisk {
     /// The lock is on the directory itself, so there is no lock file to delete by mistake.
     directory: File,
-    is_writable: bool,
+    access: Access,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Access {
+    ReadOnly,
+    /// Files can be created, replaced and removed, but existing ones are only read.
+    Shared,
+    Exclusive,
 }
 
 impl FileDisk {
@@ -40,7 +48,7 @@ impl FileDisk {
             TryLockError::Error(cause) => to_error("lock directory", path, cause),
         })?;
         restrict_directory(path).map_err(|cause| to_error("restrict access to", path, cause))?;
-        disk.is_writable = true;
+        disk.access = Access::Exclusive;
         Ok(disk)
     }
 
@@ -51,20 +59,20 @@ impl FileDisk {
             File::open(path.join(".")).map_err(|cause| to_error("open directory", path, cause))?;
         Ok(Self {
             directory,
-            is_writable: false,
+            access: Access::ReadOnly,
         })
     }
 
-    /// Opens an existing directory for writing, and neither locks it nor changes its mode.
+    /// Opens an existing directory to replace files in it, and neither locks it nor changes its mode.
     pub fn open_shared(path: impl AsRef<Path>) -> Result<Self> {
         Ok(Self {
-            is_writable: true,
+            access: Access::Shared,
             ..Self::open_read_only(path)?
         })
     }
 
     fn get_writable_directory(&self) -> io::Result<&File> {
-        if self.is_writable {
+        if self.access != Access::ReadOnly {
             return Ok(&self.directory);
         }
         Err(ErrorKind::ReadOnlyFilesystem.into())
@@ -102,7 +110,7 @@ pub fn create_directory(path: &Path, mode: u32) -> Result<()> {
 
 impl Disk for FileDisk {
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
-        let flags = if self.is_writable {
+        let flags = if self.access == Access::Exclusive {
             OFlags::RDWR
         } else {
             OFlags::RDONLY

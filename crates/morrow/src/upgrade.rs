@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use morrow_keys::AccessDenied;
 use morrow_node::{Release, check_takeover, format_check_success, select_release};
 use morrow_service::signals::exit_on_stop_signal;
 
@@ -54,6 +55,12 @@ pub fn report_takeover_check(node: &NodeArguments, protocol_version: u32) -> Res
     match &result {
         Ok(()) => print_line(format_check_success(protocol_version))?,
         Err(error) => print_line(format_args!("{error:#}"))?,
+    }
+    if let Err(error) = &result
+        && error.is::<AccessDenied>()
+    {
+        // The calling validator must not try the PIN again.
+        std::process::exit(AccessDenied::EXIT_CODE);
     }
     result
 }

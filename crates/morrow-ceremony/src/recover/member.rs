@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
+use morrow_node::{DirectoryGuard, check_generation_time};
 use morrow_recovery::{Consent, StoppedValidator, enter_generation};
 use morrow_storage::{AbandonedBlocks, FileDisk};
 use morrow_types::{Configuration, Generation, Height, LogVerifier, MemberId, MemberReport};
@@ -19,6 +20,8 @@ pub struct RecoveringMember {
     store: KeyStore,
     id: MemberId,
     disk: Arc<FileDisk>,
+    /// Only a step that succeeds renews the id, so a refusal outdates no unmounted volume.
+    guard: DirectoryGuard,
 }
 
 impl RecoveringMember {
@@ -29,9 +32,13 @@ impl RecoveringMember {
             .with_context(|| format!("{} names no key file", config_path.display()))?;
         let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);
         let network = store.genesis.to_network();
-        morrow_node::DirectoryGuard::check_directory(&store.config, disk.clone(), &network, id)?
-            .renew_id();
-        Ok(Self { store, id, disk })
+        let guard = DirectoryGuard::check_directory(&store.config, disk.clone(), &network, id)?;
+        Ok(Self {
+            store,
+            id,
+            disk,
+            guard,
+        })
     }
 
     /// Returns the member id.
@@ -52,8 +59,15 @@ impl RecoveringMember {
     ) -> Result<MemberReport> {
         let (nonce, now_ms) = (Digest(rand::random()), read_unix_ms()?);
         let report = (self.open_validator()?).prepare(nonce, now_ms, catch_up_height)?;
+        self.guard.renew_id();
         channel.write_report(&report)?;
         Ok(report.summary)
+    }
+
+    /// Fails if the time of `generation` needs a confirmation that the operator has not given.
+    pub fn check_time_confirmation(&self, generation: &Generation) -> Result<()> {
+        let network = self.store.genesis.to_network();
+        check_generation_time(&self.store.config.data_directory, &network, generation)
     }
 
     /// Signs `generation`, whose id the operator has confirmed, unless the member's data refutes it.
@@ -71,6 +85,7 @@ impl RecoveringMember {
             self.id
         );
         (self.open_validator()?).check_proposal(generation, consent, read_unix_ms()?)?;
+        self.guard.renew_id();
         (channel.get_approvals(generation)).add_signature(self.id, signer, Some(&self.store))
     }
 
@@ -86,6 +101,7 @@ impl RecoveringMember {
         let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
         let consent = self.get_consent(generation, abandoned_height);
         StoppedValidator::accept_generation(disk(), &genesis, &verifier, self.id, consent)?;
+        self.guard.renew_id();
         // Another user may own the file, and have installed the generation there.
         if genesis != store.genesis {
             replace_genesis_file(&store.config.genesis, &genesis)?;

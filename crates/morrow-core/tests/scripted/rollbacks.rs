@@ -181,7 +181,7 @@ fn undeclared_snapshot_of_the_data_directory_casts_no_conflicting_vote() {
     let backups = take_backups(&cluster);
     let [data, keys] = [cluster.nodes[0].disk.clone(), Default::default()].map(std::sync::Arc::new);
     let ids = morrow_storage::DirectoryIds::new(data, keys, &cluster.network, ValidatorIndex(0));
-    ids.renew_ids([1; 16]).unwrap();
+    ids.renew_ids([1; 16], 0).unwrap();
     order_transfer(&mut cluster);
     cluster.run_for(5000);
     stop_all(&mut cluster);

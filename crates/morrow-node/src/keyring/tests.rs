@@ -229,7 +229,7 @@ fn shares_and_cards_of_another_network_are_not_erased() {
         current.change = current.create_change();
         current.change.set_fresh_key(Vec::new());
         keyring.erase_retired_keys(&current);
-        assert!(path.exists() && keyring.check_files().is_err());
+        assert!(path.exists() && keyring.check_erasability().is_err());
     }
 }
 

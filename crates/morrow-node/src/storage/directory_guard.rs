@@ -1,13 +1,15 @@
 //! Decides when the [`DirectoryIds`] are checked and renewed.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use morrow_storage::{DirectoryIds, FileDisk};
+use morrow_storage::{DirectoryIds, FileDisk, StorageError};
 use morrow_types::{MemberId, Network};
 
 use crate::Config;
+use crate::clock::read_unix_ms;
 use crate::lock::Mutex;
 
 /// A backup escapes detection only if the validator crashes within this time after it was made.
@@ -18,11 +20,27 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 pub struct DirectoryGuard(Arc<Mutex<State>>);
 
 struct State {
-    ids: DirectoryIds,
+    disk: Arc<FileDisk>,
+    key_directory: PathBuf,
+    network: Network,
+    member: MemberId,
     /// A run that never votes outdates nothing. So a volume that was mounted too late stays intact
     /// while the network is down, when no quorum could help its validator to recover.
     has_renewed: bool,
     has_failed: bool,
+}
+
+impl State {
+    /// Opens the key directory by its path each time, because a restore may have replaced it.
+    fn open_ids(&self) -> Result<DirectoryIds, StorageError> {
+        let key_disk = Arc::new(FileDisk::open_shared(&self.key_directory)?);
+        Ok(DirectoryIds::new(
+            self.disk.clone(),
+            key_disk,
+            &self.network,
+            self.member.to_address(),
+        ))
+    }
 }
 
 impl DirectoryGuard {
@@ -33,12 +51,16 @@ impl DirectoryGuard {
         network: &Network,
         member: MemberId,
     ) -> Result<Self> {
-        let key_disk = Arc::new(FileDisk::open_shared(
-            config.to_key_directory().get_path()?,
-        )?);
-        let ids = DirectoryIds::new(disk, key_disk, network, member.to_address());
+        let state = State {
+            disk,
+            key_directory: config.to_key_directory().get_path()?,
+            network: *network,
+            member,
+            has_renewed: false,
+            has_failed: false,
+        };
         let path = config.data_directory.display();
-        if (ids.void_outdated_votes())
+        if (state.open_ids().and_then(|ids| ids.void_outdated_votes()))
             .with_context(|| format!("cannot open data directory {path}"))?
         {
             tracing::warn!(
@@ -46,11 +68,7 @@ impl DirectoryGuard {
                 "the data directory is copied or outdated, because the key directory records another id; recovering as after lost state"
             );
         }
-        Ok(Self(Arc::new(Mutex::new(State {
-            ids,
-            has_renewed: false,
-            has_failed: false,
-        }))))
+        Ok(Self(Arc::new(Mutex::new(state))))
     }
 
     /// Makes every other copy of the data directory outdated. Call it before a run's first vote.
@@ -58,7 +76,8 @@ impl DirectoryGuard {
     /// A failure is only logged, so that a read-only key directory prevents no vote.
     pub fn renew_id(&self) {
         let mut state = self.0.lock();
-        let result = state.ids.renew_ids(rand::random());
+        let result =
+            (state.open_ids()).and_then(|ids| ids.renew_ids(rand::random(), read_unix_ms()));
         if let (Err(error), false) = (&result, state.has_failed) {
             tracing::warn!(
                 %error,

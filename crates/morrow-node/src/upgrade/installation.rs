@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::get_protocol_version;
 use super::release::{Release, check_own_version, read_selected_version};
-use super::version_file::read_recorded_version;
+use super::version_file::{read_recorded_version, record_protocol_version};
 use crate::Config;
 
 const DEFAULT_RELEASES_DIRECTORY: &str = "/usr/local/lib/morrow";
@@ -82,6 +82,15 @@ pub fn select_release(config_path: &Path) -> Result<Option<Release>> {
     };
     let version = installation.read_recorded_version();
     Ok((version > get_protocol_version()).then(|| installation.get_release(version)))
+}
+
+/// Records this binary's version if an earlier one has executed it. Call it before any step that
+/// can fail, because the earlier binary may not retry what this one does.
+pub fn record_selected_version(config_path: &Path) -> Result<()> {
+    if let Some(version) = read_selected_version() {
+        record_protocol_version(&Config::load(config_path)?, version);
+    }
+    Ok(())
 }
 
 /// Fails unless the validator at `config_path` already runs `protocol_version` or a later one, or

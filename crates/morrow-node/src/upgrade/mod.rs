@@ -17,7 +17,7 @@ mod version_file;
 
 use morrow_types::WIRE_FORMAT_VERSION;
 
-pub use self::installation::{check_installed_release, select_release};
+pub use self::installation::{check_installed_release, record_selected_version, select_release};
 pub use self::monitor::{ReleaseMonitor, ReleaseReports};
 pub use self::release::{Release, ReleaseError, format_check_success};
 pub use self::self_check::check_takeover;

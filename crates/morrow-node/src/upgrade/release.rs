@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
 
+use morrow_keys::AccessDenied;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::get_protocol_version;
@@ -39,6 +40,11 @@ pub enum ReleaseError {
 }
 
 impl ReleaseError {
+    /// Returns whether the check has met a wrong PIN.
+    pub(super) fn is_access_denied(&self) -> bool {
+        matches!(self, Self::Refused { status, .. } if status.code() == Some(AccessDenied::EXIT_CODE))
+    }
+
     /// Returns the kind of the error, which discloses no path and no output.
     pub fn get_name(&self) -> &'static str {
         match self {

@@ -5,13 +5,14 @@ use morrow_storage::{FileDisk, open_reader, read_epochs};
 use morrow_types::{ClockState, EpochRecord};
 
 use super::release::check_own_version;
-use crate::{Setup, check_setup};
+use crate::Setup;
+use crate::check::check_voting_setup;
 
 /// Fails unless this binary speaks `protocol_version`, and can use the member's configuration, keys
 /// and data. It takes no lock and converts no file, because the earlier binary still needs them.
 pub fn check_takeover(setup: &Setup, protocol_version: u32) -> Result<()> {
     check_own_version(protocol_version)?;
-    check_setup(setup)?;
+    check_voting_setup(setup)?;
     let directory = &setup.config.data_directory;
     let check_data = || {
         check_pending_changes(setup, FileDisk::open_read_only(directory)?)?;

@@ -32,7 +32,7 @@ fn create_history() -> Vec<(MemoryDisk, MemoryDisk)> {
     let (data, keys) = (create_disk(), MemoryDisk::new());
     Vec::from_iter((0..4).map(|nonce| {
         let snapshots = (data.take_snapshot(), keys.take_snapshot());
-        create_ids(&data, &keys).renew_ids([nonce; 16]).unwrap();
+        create_ids(&data, &keys).renew_ids([nonce; 16], 0).unwrap();
         snapshots
     }))
 }
@@ -52,7 +52,7 @@ fn outdated_directory_stays_lost_after_a_renewal() {
     let history = create_history();
     let (data, keys) = (&history[1].0, &history[3].1);
     assert!(create_ids(data, keys).void_outdated_votes().unwrap());
-    create_ids(data, keys).renew_ids([9; 16]).unwrap();
+    create_ids(data, keys).renew_ids([9; 16], 0).unwrap();
     assert!(!is_intact(data, keys) && !is_intact(&history[3].0, keys));
 }
 
@@ -62,16 +62,26 @@ fn power_cuts_during_renewals_lose_no_state_and_hide_no_replacement() {
         let (data, keys) = create_history().pop().unwrap();
         for nonce in [7, 8] {
             [&data, &keys][victim].fail_operation(skipped_count, DiskFault::PowerCut);
-            assert!(create_ids(&data, &keys).renew_ids([nonce; 16]).is_err());
+            assert!(create_ids(&data, &keys).renew_ids([nonce; 16], 0).is_err());
             data.lose_power(nonce.into());
             keys.lose_power(nonce.into());
             assert!(is_intact(&data, &keys));
         }
         create_ids(&create_disk(), &keys)
-            .renew_ids([9; 16])
+            .renew_ids([9; 16], 0)
             .unwrap();
         assert!(!is_intact(&data, &keys));
     }
+}
+
+/// A key backup was restored, and the current key directory returns after a failed renewal.
+#[test]
+fn failed_renewal_beside_an_older_key_directory_loses_no_state() {
+    let mut history = create_history();
+    let ((data, keys), older_keys) = (history.pop().unwrap(), &history[1].1);
+    older_keys.fail_operation(0, DiskFault::PowerCut);
+    assert!(create_ids(&data, older_keys).renew_ids([9; 16], 0).is_err());
+    assert!(is_intact(&data, &keys));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use morrow_core::ManagerSetup;
-use morrow_node::{Config, Setup, run_node};
+use morrow_node::{Config, Setup, record_selected_version, run_node};
 use morrow_service::dependencies::retry_while_unavailable;
 use morrow_service::logging::run_with_log_queue;
 use morrow_service::signals::{ReloadSignal, listen_for_stop_signal, wait_for_closed_input};
@@ -81,7 +81,11 @@ impl NodeArguments {
             // Unsealing the keys can be slow, so the signals are handled first.
             let load_setup = async || {
                 let arguments = self.clone();
-                spawn_blocking(move || arguments.load_setup()).await?
+                spawn_blocking(move || {
+                    record_selected_version(&arguments.config)?;
+                    arguments.load_setup()
+                })
+                .await?
             };
             let setup = tokio::select! {
                 result = retry_while_unavailable(load_setup) => result?,

@@ -265,3 +265,25 @@ async fn paused_machines_fail_readiness_until_their_time_is_confirmed() {
     let receipts = clocks.network.submit_transfers(1, 0).await;
     assert!(receipts[0].certified.header.timestamp_ms >= submitted_ms);
 }
+
+#[test]
+fn generation_under_a_wrong_year_is_not_approved_without_a_confirmation() {
+    let clocks = ClockNetwork {
+        network: crate::upgrade::extract_network(),
+        shim_directory: compile_shim("clock_shim.c"),
+    };
+    let year_seconds = 365 * 24 * HOUR_SECONDS;
+    clocks.set_error(ALL, year_seconds);
+    let run_command = |line: &str| {
+        let mut command = create_command(&Vec::from_iter(line.split(' ')));
+        command.current_dir(&clocks.network.directory);
+        clocks.apply_clock(0, command).output().unwrap()
+    };
+    let line = crate::startup::prepare_generation_approval(run_command);
+    assert_failure(&run_command(&line), 1, "morrow confirm-time");
+    assert!(clocks.confirm_time(0, year_seconds).status.success());
+    clocks.set_error(ALL, 2 * year_seconds);
+    assert_failure(&run_command(&line), 1, "morrow confirm-time");
+    clocks.set_error(ALL, year_seconds);
+    assert!(run_command(&line).status.success());
+}

@@ -8,11 +8,13 @@ use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use morrow_types::WIRE_FORMAT_VERSION;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::disk_shim::DiskShim;
 use crate::support::{TestNetwork, assert_failure, create_command, wait_until};
 use crate::upgrade::extract_fixture;
 
@@ -331,6 +333,66 @@ fn network_resumes_once_a_quorum_replaces_a_binary_that_fails_everywhere() {
     network.start_validators(0..3);
     network.wait_until_voting_under(NEXT, 0..3);
     network.pay_transfers();
+}
+
+#[test]
+fn switch_proceeds_although_its_stop_times_out() {
+    let (mut network, shim) = (
+        TestNetwork::initialize_with_next_release(),
+        DiskShim::compile(),
+    );
+    let command = network.create_validator_command(0);
+    network.spawn(0, shim.inject_blocking(command, "sync", "directory-id-"));
+    network.start_validators(1..4);
+    network.wait_for_renewal("validator-0");
+    shim.create_trigger();
+    network.read_output(&network.prepare_upgrade(NEXT, 0..4));
+    network.wait_for_log(0, "did not sync the queued writes");
+    shim.remove_trigger();
+    network.wait_until_voting_under(NEXT, 0..4);
+}
+
+/// Release 0.4.1 exits with 1 if its key service is down, and its unit then leaves it stopped.
+#[test]
+fn restart_selects_the_next_binary_although_its_key_service_failed_at_the_switch() {
+    let mut network = TestNetwork::initialize_with_next_release();
+    let code_path = network.seal_with_failing_command();
+    let outage = format!(
+        "\ncase \"$*\" in *--check-protocol*) ;; *) echo 1 >'{}' ;; esac\n",
+        code_path.display()
+    );
+    network.install_release(
+        0,
+        NEXT,
+        create_release_script(NEXT).replacen('\n', &outage, 1),
+    );
+    network.start_validators(0..4);
+    network.read_output(&network.prepare_upgrade(NEXT, 0..4));
+    network.wait_for_log(0, "a dependency is unavailable");
+    network.stop_validator(0, Signal::KILL);
+    network.install_release(0, NEXT, "#!/bin/sh\necho selected\n");
+    let line = "validator --config validator-0/config.toml";
+    assert_eq!(network.read_output(line), "selected\n");
+}
+
+#[test]
+fn check_is_not_repeated_after_a_wrong_pin_until_its_files_change() {
+    let mut network = TestNetwork::initialize_with_next_release();
+    let code_path = network.seal_with_failing_command();
+    fs::remove_file(network.get_release_path(0, NEXT)).unwrap();
+    network.start_validators(0..4);
+    network.upgrade_members(NEXT, 1..4);
+    network.wait_for_metric(0, "morrow_epoch", 1.0);
+    fs::write(&code_path, "77").unwrap();
+    network.run_script(&format!(
+        "mv validator-1/releases/protocol-{NEXT}/morrow validator-0/releases/protocol-{NEXT}"
+    ));
+    network.wait_for_release_problem(0, "failed-check", "unseal_command failed");
+    // Any other failed check would run twice in this time.
+    std::thread::sleep(Duration::from_secs(12));
+    assert_eq!(network.count_unseal_failures(), 1);
+    network.run_script("rm exit-code; touch validator-0/config.toml");
+    network.wait_until_voting_under(NEXT, 0..1);
 }
 
 #[test]

@@ -2,14 +2,63 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::Output;
 
 use morrow_keys::SealingConfig;
+use morrow_types::WIRE_FORMAT_VERSION;
 use rustix::process::Signal;
 
 use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
 
 const OUTDATED: &str = "the data directory is copied or outdated";
 const RETRYING: &str = "a dependency is unavailable; retrying";
+
+impl TestNetwork {
+    /// Waits until validator 0 writes another id to `key_directory`.
+    pub fn wait_for_renewal(&self, key_directory: &str) {
+        let read_id =
+            || self.run_script(&format!("cksum {key_directory}/directory-id-*-0 || true"));
+        let previous_id = read_id();
+        wait_until("the id is renewed", || read_id() != previous_id);
+    }
+
+    /// Seals the keys of validator 0. While the returned file exists, unsealing exits with the code in it.
+    pub fn seal_with_failing_command(&self) -> PathBuf {
+        let script = format!(
+            "cd '{}'; [ -e exit-code ] || exec base64 -d; echo >>unseal-failures; exit $(cat exit-code)",
+            self.directory.path().display()
+        );
+        self.edit_config(0, |config| {
+            config.sealing = Some(SealingConfig {
+                seal_command: vec!["base64".into()],
+                unseal_command: vec!["sh".into(), "-c".into(), script],
+                timeout_seconds: None,
+            });
+        });
+        self.run_members(0..1, "seal");
+        self.directory.path().join("exit-code")
+    }
+
+    pub fn count_unseal_failures(&self) -> usize {
+        self.read_file("unseal-failures").len()
+    }
+}
+
+/// Proposes a generation, and returns the command line with which member 0 approves it.
+pub fn prepare_generation_approval(run_command: impl Fn(&str) -> Output) -> String {
+    let create_line = |step: &str, index| {
+        format!("recover {step} --channel recovery --config validator-{index}/config.toml")
+    };
+    for index in 0..VALIDATOR_COUNT {
+        let output = run_command(&create_line("prepare", index));
+        assert!(output.status.success(), "{output:?}");
+    }
+    let output = run_command("recover propose --channel recovery --genesis genesis.json");
+    let proposal = String::from_utf8(output.stdout).unwrap();
+    let id = proposal.lines().find_map(|line| line.strip_prefix("Id: "));
+    create_line(&format!("approve --id {}", id.unwrap()), 0)
+}
 
 fn start_voting_network() -> TestNetwork {
     let network = TestNetwork::start(&[]);
@@ -61,6 +110,67 @@ fn volume_that_returns_before_any_other_vote_is_intact() {
     assert!(!is_saved_directory_lost(&mut network));
 }
 
+/// The machine is rebuilt from the key backup of its ceremony, and its data volume is attached late.
+#[test]
+fn volume_that_returns_after_votes_with_a_restored_key_directory_is_lost_state() {
+    let mut network = start_voting_network();
+    for _ in 0..3 {
+        network.stop_validator(0, Signal::TERM);
+        network.start_validators(0..1);
+        network.wait_for_renewal("validator-0");
+    }
+    network.stop_validator(0, Signal::KILL);
+    network.run_script("mv validator-0/data saved; rm validator-0/directory-id-*");
+    network.start_validators(0..1);
+    network.wait_for_renewal("validator-0");
+    stop_all(&mut network, Signal::KILL);
+    assert!(is_saved_directory_lost(&mut network));
+}
+
+#[test]
+fn key_directory_that_is_restored_under_a_running_validator_stays_in_use() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir -m 700 keys; mv validator-0/validator.key keys");
+    network.edit_config(0, |it| it.key_file = "../keys/validator.key".into());
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.wait_for_renewal("keys");
+    network.signal_validator(0, Signal::STOP);
+    network.run_script("mv keys backup; cp -a backup keys; cp -al validator-0/data saved");
+    network.signal_validator(0, Signal::CONT);
+    stop_all(&mut network, Signal::TERM);
+    assert!(is_saved_directory_lost(&mut network));
+}
+
+#[test]
+fn read_only_key_directory_prevents_no_vote_and_no_upgrade() {
+    let mut network = start_voting_network();
+    network.wait_for_renewal("validator-0");
+    network.stop_validator(0, Signal::TERM);
+    network.run_script("chmod 400 validator-0/directory-id-*; chmod 500 validator-0");
+    let mut check = network.create_unprivileged_command(0);
+    check.args(["--check-protocol", &WIRE_FORMAT_VERSION.to_string()]);
+    let output = check.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    network.spawn(0, network.create_unprivileged_command(0));
+    network.wait_for_log(0, "cannot record the data directory's id");
+    assert!(!network.read_log(0).contains(OUTDATED));
+    network.run_script("chmod 700 validator-0");
+    network.wait_for_renewal("validator-0");
+}
+
+#[test]
+fn refused_approval_without_the_volume_leaves_it_intact() {
+    let network = crate::upgrade::extract_network();
+    let line = prepare_generation_approval(|line| network.run_client(line));
+    network.run_script("mv validator-0/data saved; mkdir validator-0/data");
+    network.confirm_time();
+    assert_failure(&network.run_client(&line), 1, "prepare");
+    network.run_script("rm -r validator-0/data; mv saved validator-0/data");
+    let output = network.run_client(&line);
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !log.contains(OUTDATED), "{log}");
+}
+
 #[test]
 fn hard_link_backup_is_lost_state_after_a_stop_or_a_later_crash() {
     for signal in [Signal::TERM, Signal::KILL] {
@@ -98,26 +208,14 @@ fn start_waits_for_its_port() {
 
 #[test]
 fn start_waits_for_its_key_service_unless_that_denies_access() {
-    let mut network = TestNetwork::initialize(&[]);
-    let code_path = network.get_path(0, "exit-code");
-    let create_filter = |flag| {
-        let script = format!(
-            "[ ! -e '{0}' ] || exit $(cat '{0}'); base64 {flag}",
-            code_path.display()
-        );
-        vec!["sh".to_owned(), "-c".to_owned(), script]
-    };
-    network.edit_config(0, |config| {
-        config.sealing = Some(SealingConfig {
-            seal_command: create_filter(""),
-            unseal_command: create_filter("-d"),
-            timeout_seconds: None,
-        });
-    });
-    network.read_output("reconfigure seal --config validator-0/config.toml");
+    let mut network = TestNetwork::start(&[]);
+    network.run_members(0..1, "card --directory . --output card.json");
+    stop_all(&mut network, Signal::KILL);
+    let code_path = network.seal_with_failing_command();
     fs::write(&code_path, "77").unwrap();
     let output = network.create_validator_command(0).output().unwrap();
     assert_failure(&output, 1, "sealing.unseal_command failed");
+    assert_eq!(network.count_unseal_failures(), 1);
 
     fs::write(&code_path, "1").unwrap();
     network.spawn(0, network.create_validator_command(0));

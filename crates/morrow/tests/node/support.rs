@@ -126,6 +126,20 @@ impl TestNetwork {
         ])
     }
 
+    /// Returns a validator command to which file modes apply, even if the test runs as root.
+    pub fn create_unprivileged_command(&self, id: usize) -> Command {
+        let validator = self.create_validator_command(id);
+        if !rustix::process::geteuid().is_root() {
+            return validator;
+        }
+        let mut command = Command::new("setpriv");
+        command.args(["--bounding-set=-all", "--inh-caps=-all"]);
+        command
+            .arg(validator.get_program())
+            .args(validator.get_args());
+        command
+    }
+
     pub fn start_validators(&mut self, indexes: impl Iterator<Item = usize> + Clone) {
         for index in indexes.clone() {
             self.spawn(index, self.create_validator_command(index));

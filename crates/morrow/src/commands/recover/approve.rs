@@ -25,7 +25,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let (channel, generation) = arguments.consent.confirm_generation()?;
-    let outcome = RecoveringMember::open(&arguments.config)?.approve_generation(
+    let member = RecoveringMember::open(&arguments.config)?;
+    member.check_time_confirmation(&generation)?;
+    let outcome = member.approve_generation(
         &channel,
         &generation,
         arguments.consent.get_abandoned_height(),

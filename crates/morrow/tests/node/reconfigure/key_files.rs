@@ -1,7 +1,6 @@
 //! Key files that are read-only, unreadable, incomplete or sealed.
 
 use std::fs;
-use std::process::Command;
 
 use morrow_api::NodeList;
 use morrow_keys::SealingConfig;
@@ -10,20 +9,6 @@ use rustix::process::{Signal, geteuid};
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
 const SUBMIT: &str = "reconfigure submit --directory . --channel changes/1-1";
-
-/// Returns a validator command to which file modes apply, even if the test runs as root.
-fn create_unprivileged_command(network: &TestNetwork, id: usize) -> Command {
-    let validator = network.create_validator_command(id);
-    if !geteuid().is_root() {
-        return validator;
-    }
-    let mut command = Command::new("setpriv");
-    command.args(["--bounding-set=-all", "--inh-caps=-all"]);
-    command
-        .arg(validator.get_program())
-        .args(validator.get_args());
-    command
-}
 
 /// Seals the files of member 0. Unsealing first runs `script` in the network's directory.
 fn start_sealed_network(script: &str) -> TestNetwork {
@@ -49,12 +34,13 @@ fn validator_that_cannot_erase_its_share_does_not_prepare() {
     network.read_output("reconfigure rehearse --directory . --no-submit");
     network.stop_validator(0, Signal::TERM);
     network.run_script("chmod 555 validator-0");
-    let check = create_unprivileged_command(&network, 0)
+    let check = network
+        .create_unprivileged_command(0)
         .arg("--check")
         .output();
     assert_failure(&check.unwrap(), 1, "a retired share could not be erased");
 
-    network.spawn(0, create_unprivileged_command(&network, 0));
+    network.spawn(0, network.create_unprivileged_command(0));
     network.wait_until_ready(0);
     network.read_output(SUBMIT);
     network.wait_for_log(0, "cannot prepare for the submitted change");
@@ -74,11 +60,12 @@ fn unreadable_next_share_does_not_stop_the_validator() {
     for path in ["epochs/*/validator.key", "epochs"] {
         network.stop_validator(0, Signal::TERM);
         network.run_script(&format!("chmod 0 validator-0/{path}"));
-        let check = create_unprivileged_command(&network, 0)
+        let check = network
+            .create_unprivileged_command(0)
             .arg("--check")
             .output();
         assert_failure(&check.unwrap(), 1, "Permission denied");
-        network.spawn(0, create_unprivileged_command(&network, 0));
+        network.spawn(0, network.create_unprivileged_command(0));
         network.wait_until_ready(0);
         network.wait_for_log(0, "cannot load a key file");
     }
