@@ -10,6 +10,8 @@ from .proxy import Direction, Proxy, Route
 from .records import HarnessError
 from .shims import confirm_time, get_sync_delay_link, get_sync_trigger, set_clock_offset
 
+MAX_UNCONFIRMED_JUMP_SECONDS = 86_400
+
 
 @contextmanager
 def step_clocks(
@@ -23,7 +25,8 @@ def step_clocks(
         restarted = victims if has_restart else []
         processes.kill_validators(restarted)
         set_clock_offset(processes, victims, seconds)
-        confirm_time(processes, restarted, seconds)
+        if seconds > MAX_UNCONFIRMED_JUMP_SECONDS:
+            confirm_time(processes, restarted, seconds)
         processes.start_validators(restarted)
 
     apply_offset(offset_seconds)

@@ -55,19 +55,16 @@ fn removing_any_boundary_rule_is_caught() {
         ("stolen-retired-key", AnyListedKey, "fork"),
         ("stolen-retired-key", ForgottenKeys, "fork"),
     ] {
-        let scenario = load_scenario(name);
-        assert_eq!(
-            run_without_violation(&scenario).counters.handovers,
-            scenario.changes.len() as u64
-        );
         // A wrong seed can elect the right leader by chance.
         let is_caught = |offset| {
-            let weakened = Scenario {
-                weaken: Some(weakening),
-                seed: scenario.seed + offset,
-                ..scenario.clone()
-            };
-            has_failed_check(&run(&weakened).unwrap(), check)
+            let mut scenario = load_scenario(name);
+            scenario.seed += offset;
+            assert_eq!(
+                run_without_violation(&scenario).counters.handovers,
+                scenario.changes.len() as u64
+            );
+            scenario.weaken = Some(weakening);
+            has_failed_check(&run(&scenario).unwrap(), check)
         };
         let seed_count = if weakening == GenesisSeed { 8 } else { 1 };
         assert!((0..seed_count).any(is_caught), "{weakening}");

@@ -101,11 +101,13 @@ fn synced_records_cut_at_every_byte_are_lost_state() {
 #[test]
 fn every_flipped_bit_is_lost_state_even_in_the_last_record() {
     let (disk, records, _, after) = write_log();
-    for bit_index in 0..after.len() * 8 {
+    let copy_bytes = read_file(&disk, NAME).len() / 2;
+    let bit_ranges = [0, copy_bytes].map(|start| start * 8..(start + after.len()) * 8);
+    for bit_index in bit_ranges.into_iter().flatten() {
         let disk = disk.take_snapshot();
         assert!(disk.flip_bit(NAME, bit_index as u64));
         let log = restore_log(&disk);
-        if WATERMARK.contains(&(bit_index / 8)) {
+        if WATERMARK.contains(&(bit_index / 8 % copy_bytes)) {
             assert_eq!(log, records);
         } else {
             assert!(
