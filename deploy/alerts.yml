@@ -40,7 +40,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The link to a peer is broken, and runs through another validator. /status.json names both.
+          summary: The link to a peer runs through another validator. /status.json names both. A hostile peer can claim this falsely.
       - alert: MorrowQuorumAtRisk
         expr: morrow_validators_in_service - morrow_quorum < (morrow_validators - morrow_quorum) / 2
         for: 5m

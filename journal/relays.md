@@ -25,5 +25,34 @@ round trip of 2Δ, which the protocol allows for any link.
 
 - **A relay made its own stop look safe.** The two ends exchange timely votes again, so `/safez` would have counted their link. It now counts only direct links.
 - **An idle bulk tunnel stayed at a slow relay,** because without data it has no probes. The test of a slow relay found it. The bulk link now follows the control link's route.
-- **The return to the direct path lost the messages in flight.** In 4 of 6 runs, receipts took over 2 s after the repair. The old tunnel now drains for 1 s, which left 1 of 6.
+- **The return to the direct path lost the messages in flight.** In 4 of 6 runs, receipts took over 2 s after the repair. The old tunnel now drains, which left 1 of 6.
+- **A tunnel replaced direct links that were about to recover.** With f down and a needed validator cut off for 1 s in every 3, the p99 rose from 2.7 to 3.2 s to 4.1 to 4.5 s, because the old link's
+  retransmissions were dropped. A second model found that a stalled consensus thread had the same effect: a handshake needs no such thread, so any tunnel looked faster.
+  A replaced direct link now drains too, any byte cancels the search at once, and the target answers a relayed handshake only after a turn of that thread. Two runs then had 3.8 and 2.8 s.
+- **A relay could stall after TLS,** outside the race, and so cost 6 s instead of half a second. The same model found it. That step now gets two round trips plus 500 ms.
+- **A fixed share of a relay's budget was too small** for a busy peer at 150 validators. A requester may now borrow unused bytes.
 - **Descriptors for tunnels raised the required limit on open files** from 2,159 to 2,333 at 150 validators, which could have stopped an upgrade. They now come from the share of unauthenticated connections.
+
+## Measurements
+
+Seven processes on three emulated sites, at 2,000 transfers a second, with packets dropped below TCP for 25 s. Each cell has the p99 and the longest time between receipts, in seconds.
+Other work saturated the machine during the runs with relays, and not during those of 0.4.0. Most of them preceded the last three fixes above. Every transfer got its receipt.
+
+| Fault | 0.4.0 | With relays |
+|---|---|---|
+| Three cannot reach three others; four runs | 26.9; 26.6 | 2.1 to 2.5; 1.1 to 3.2 |
+| f down, two broken links; four runs | 26.8; 26.9 | 2.1 to 2.9; 1.1 to 3.1 |
+| f down, one validator's packets to two peers are lost | 26.2; 22.8 | 2.2; 2.0 |
+| Four validators, one down, one broken link | 26.3; 24.8 | 2.7; 2.4 |
+| The same at 20,000 a second | | 3.0; 1.9 |
+| f down, one broken link | 2.3; 1.7 | 1.8; 1.4 |
+| Two sites lose their link; two pairs | 1.5, 2.2; 1.0 | 1.3, 1.6; 1.2 |
+| A bank's validator loses three peers | 3.6; 1.1 | 1.7; 1.0 |
+| The same without failover | 25.6; 1.0 | 1.7; 1.1 |
+| 16 validators, of which seven cannot reach eight | | 2.4; 3.1 |
+| 10 validators, f down, six links lose one direction | | 2.5; 1.8 |
+
+These runs had a raised scheduling priority. Without it, the first three rows had a p99 of up to 5.5 s.
+
+With 10 of 31 validators killed or frozen, two sampled survivors each made 10 requests for tunnels within 2 s of the faults, and none in the next 25 s. That run also stalled for 10 s without any relay activity, on a machine
+with six runnable threads for each core. Relays were not run with more than 31 validators.

@@ -177,7 +177,11 @@ impl Connector {
     }
 
     async fn accept_peer(self: Arc<Self>, socket: TcpStream) -> Result<()> {
-        match self.apply_timeout(self.handshaker.accept(socket)).await? {
+        let mesh_turn = self.meshes[Channel::Control as usize].wait_for_turn();
+        match self
+            .apply_timeout(self.handshaker.accept(socket, mesh_turn))
+            .await?
+        {
             Inbound::Link(connection) => self.attach(connection)?,
             Inbound::Tunnel(requester) => self.spawn_tunnel(requester),
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crossbeam_channel::Sender;
 use morrow_types::{Configuration, Envelope, MemberId};
 use prometheus::IntCounter;
+use tokio::sync::Notify;
 
 use super::Wakeup;
 use super::link::Link;
@@ -23,6 +24,7 @@ pub struct MeshHandle {
     pub(super) messages: Sender<(Destination, Envelope)>,
     pub(super) epochs: Sender<Arc<Configuration>>,
     pub(super) wakeup: Arc<Wakeup>,
+    pub(super) turn_ends: Arc<Notify>,
     pub(super) dropped_messages: IntCounter,
 }
 
@@ -45,6 +47,15 @@ impl MeshHandle {
     pub fn enter_epoch(&self, configuration: Arc<Configuration>) {
         if self.epochs.send(configuration).is_ok() {
             self.wakeup.notify();
+        }
+    }
+
+    /// Waits until the mesh has made a whole turn, beyond the one in progress.
+    pub(super) async fn wait_for_turn(&self) {
+        for _ in 0..2 {
+            let turn_end = self.turn_ends.notified();
+            self.wakeup.notify();
+            turn_end.await;
         }
     }
 

@@ -176,8 +176,13 @@ impl Handshaker {
         })
     }
 
-    /// Completes the listener's side.
-    pub async fn accept(&self, socket: TcpStream) -> Result<Inbound> {
+    /// Completes the listener's side. A relayed handshake first awaits `mesh_turn`. While this
+    /// validator's own thread is stalled, any tunnel would otherwise look faster than the direct link.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        mesh_turn: impl Future<Output = ()>,
+    ) -> Result<Inbound> {
         let result = LazyConfigAcceptor::new(Default::default(), socket).await;
         let start = result.map_err(describe_tls_error)?;
         let departed = IdentityHint::Departed.find_key(&start.client_hello());
@@ -187,6 +192,9 @@ impl Handshaker {
         }
         let expected = IdentityHint::Listener.find_key(&start.client_hello());
         let purpose = Purpose::from_hello(&start.client_hello());
+        if let Purpose::Link(Route::Relayed(_)) = purpose {
+            mesh_turn.await;
+        }
         let (_, config) = create_configs(
             &self.roster.choose_listener_identity(expected),
             &self.roster.list_identities(),

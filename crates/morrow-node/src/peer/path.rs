@@ -82,6 +82,11 @@ impl PathMonitor {
         self.has_unprobed_data |= self.is_relayed();
     }
 
+    /// Any byte ends the delay of a direct link. Returns the new status if it did.
+    pub fn record_read(&mut self) -> Option<PathStatus> {
+        (!self.is_relayed() && self.status.delay.take().is_some()).then_some(self.status)
+    }
+
     pub fn handle_signal(&mut self, now: Instant, signal: Signal) {
         match signal {
             Signal::Probe => self.owes_echo = true,

@@ -474,7 +474,7 @@ async fn removed_link_is_deregistered() {
     let duplicate = socket2::SockRef::from(&accepted).try_clone().unwrap();
     let [acceptor, dialer] = [0, 1].map(|index| network.create_handshaker(index));
     let (accepted, _dialed) = tokio::join!(
-        acceptor.accept(accepted),
+        acceptor.accept(accepted, async {}),
         dialer.connect(socket.unwrap(), MemberId(0), Channel::Control)
     );
     let peer = MemberId(1);
@@ -624,35 +624,45 @@ async fn copies_are_malformed_if_truncated_or_on_the_control_channel() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn replaced_relayed_link_delivers_its_last_messages_unless_the_peer_has_restarted() {
-    for has_restarted in [false, true] {
+async fn rerouted_link_delivers_its_last_messages_unless_the_peer_has_restarted() {
+    let (direct, relayed) = (Route::Direct, Route::Relayed(MemberId(2)));
+    for (routes, has_restarted) in [
+        ([relayed, direct], false),
+        ([direct, relayed], false),
+        ([relayed, direct], true),
+    ] {
         let network = TestNetwork::new(1);
         let mut endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
-        let (mut handshaker, route) = (network.create_handshaker(1), Route::Relayed(MemberId(2)));
-        let socket = TcpStream::connect(&endpoint.address).await.unwrap();
-        let stream = handshaker
-            .authenticate_peer(socket, MemberId(0), Purpose::Link(route))
-            .await;
-        let relayed = handshaker
-            .open_channel(stream.unwrap(), MemberId(0), Channel::Control, route)
-            .await;
-        let mut relayed = relayed.unwrap();
-        let encode_ready = |view| frame::encode_frame(&create_ready(view)).to_vec();
-        relayed.stream.write_all(&encode_ready(0)).await.unwrap();
-        endpoint.receive_inputs(1);
-
-        if has_restarted {
-            handshaker = network.create_handshaker(1);
+        let encode_ready = |view| frame::encode_frame(&create_ready(view));
+        let (mut handshaker, mut streams) = (network.create_handshaker(1), Vec::new());
+        for route in routes {
+            let socket = TcpStream::connect(&endpoint.address).await.unwrap();
+            let stream = handshaker.authenticate_peer(socket, MemberId(0), Purpose::Link(route));
+            let run_turns = async {
+                loop {
+                    endpoint.run_turn();
+                    tokio::task::yield_now().await;
+                }
+            };
+            let stream =
+                tokio::select! { stream = stream => stream.unwrap(), never = run_turns => never };
+            let connection = handshaker.open_channel(stream, MemberId(0), Channel::Control, route);
+            let mut stream = connection.await.unwrap().stream;
+            stream.write_all(&encode_ready(1)).await.unwrap();
+            endpoint.receive_inputs(1);
+            streams.push(stream);
+            // This passes a check of the links, and the window of a simultaneous dial.
+            let deadline = Instant::now() + Duration::from_secs(1);
+            while Instant::now() < deadline {
+                endpoint.run_turn();
+            }
+            if has_restarted {
+                handshaker = network.create_handshaker(1);
+            }
         }
-        let mut direct = endpoint
-            .connect(&handshaker, Channel::Control)
-            .await
-            .unwrap();
-        direct.stream.write_all(&encode_ready(1)).await.unwrap();
-        endpoint.receive_inputs(1);
         // It fails if the listener's reset arrives first.
-        let _ = relayed.stream.write_all(&encode_ready(2)).await;
-        direct.stream.write_all(&encode_ready(3)).await.unwrap();
+        let _ = streams[0].write_all(&encode_ready(2)).await;
+        streams[1].write_all(&encode_ready(3)).await.unwrap();
         let inputs = endpoint.receive_inputs(if has_restarted { 1 } else { 2 });
         assert_eq!(inputs.contains(&(1, Some(create_ready(2)))), !has_restarted);
     }
@@ -692,4 +702,51 @@ async fn relay_opens_tunnels_only_to_its_neighbors() {
     for request in [(0, 2), (1, 0), (2, 0), (3, 0), (u16::MAX, 0)] {
         assert!(!is_confirmed(request).await, "{request:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stall_of_the_mesh_thread_loses_no_message() {
+    let network = TestNetwork::new(1);
+    let mut receiver = network.start_endpoint(0, Channel::Control, &[]).await;
+    let mut addresses = vec![receiver.address.clone()];
+    let mut relay = network
+        .start_endpoint(1, Channel::Control, &addresses)
+        .await;
+    addresses.push(relay.address.clone());
+    let mut sender = network
+        .start_endpoint(2, Channel::Control, &addresses)
+        .await;
+    let run_turns = |endpoints: &mut [&mut Endpoint], duration| {
+        let deadline = Instant::now() + duration;
+        while Instant::now() < deadline {
+            endpoints
+                .iter_mut()
+                .for_each(|endpoint| drop(endpoint.run_turn()));
+        }
+    };
+    // It is above the time that makes a link delayed, and below the time that closes it.
+    let stall_time = Duration::from_secs(2);
+    run_turns(&mut [&mut receiver, &mut relay, &mut sender], stall_time);
+    let get_address = |sender: &mut Endpoint| {
+        sender
+            .mesh
+            .get_link(0)
+            .unwrap()
+            .socket
+            .local_addr()
+            .unwrap()
+    };
+    let expected_address = get_address(&mut sender);
+    (sender.mesh).send(Destination::Peer(MemberId(0)), &create_ready(1));
+    run_turns(&mut [&mut relay, &mut sender], stall_time);
+    let has_kept_route = get_address(&mut sender) == expected_address;
+    (sender.mesh).send(Destination::Peer(MemberId(0)), &create_ready(2));
+    sender.run_turn();
+    let mut inputs = receiver.receive_inputs(1);
+    (0..20).for_each(|_| inputs.extend(receiver.run_turn()));
+    assert!(
+        inputs.contains(&(2, Some(create_ready(1)))),
+        "inputs={inputs:?}"
+    );
+    assert!(has_kept_route);
 }

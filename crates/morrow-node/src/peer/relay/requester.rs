@@ -55,16 +55,26 @@ impl Connector {
                 }
                 self.race_relays(&mut selector, peer, channel).await
             };
-            let Tunnel { relay, stream, .. } = tokio::select! {
+            let Tunnel {
+                relay,
+                stream,
+                round_trip,
+            } = tokio::select! {
                 biased;
                 () = registry.wait_until(peer, |links| !links.needs_tunnel(channel)) => continue,
                 tunnel = find_tunnel => tunnel,
             };
-            backoff.record_change();
-            let result = self.open_link(stream, peer, channel, Route::Relayed(relay));
-            if let Err(error) = result.await {
-                tracing::debug!(%peer, %relay, "the peer refused a relayed connection: {error:#}");
-                sleep(ATTEMPT_INTERVAL).await;
+            // The relay may stall now that it has won, and no other is being tried.
+            let handshake = self.open_link(stream, peer, channel, Route::Relayed(relay));
+            let result = timeout(round_trip * 2 + ATTEMPT_INTERVAL, handshake).await;
+            match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(()) => {
+                    backoff.record_change();
+                    selector.record_success(relay);
+                }
+                Err(error) => {
+                    tracing::debug!(%peer, %relay, "a relayed handshake failed: {error:#}")
+                }
             }
         }
     }
@@ -89,10 +99,7 @@ impl Connector {
                 result = finish_attempt, if has_attempts => {
                     let delay = self.registry.get_links(peer).get_delay(channel);
                     match Result::and_then(result, |tunnel| check_round_trip(tunnel, delay)) {
-                        Ok(tunnel) => {
-                            selector.record_success(tunnel.relay);
-                            return tunnel;
-                        }
+                        Ok(tunnel) => return tunnel,
                         Err(error) => tracing::debug!(%peer, "cannot open a tunnel: {error:#}"),
                     }
                 }

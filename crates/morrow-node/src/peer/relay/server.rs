@@ -1,7 +1,8 @@
 //! The relay's side of a tunnel.
 //!
 //! Everything that a tunnel costs, in both directions, is charged to its requester. Each requester
-//! may use one part in f + 1 of each limit, so the hostile ones together cannot exhaust any.
+//! may use one part in f + 1 of each limit, so the hostile ones together cannot exhaust any. It may
+//! also borrow the bytes that the others leave unused.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -111,7 +112,10 @@ impl<'a> Quota<'a> {
     async fn charge_read(&self, is_bulk: bool, byte_count: usize, byte_rate: usize) {
         let created_at = self.server.created_at;
         let cost = byte_count.max(byte_rate / READS_PER_SECOND);
-        for (account, divisor) in self.accounts {
+        // Borrowing leaves half of the burst, so that it delays no requester within its share.
+        let total = self.server.total.bytes[usize::from(is_bulk)].try_lock();
+        let can_borrow = total.is_ok_and(|it| it.get_ready_time(BURST / 2) <= created_at.elapsed());
+        for (account, divisor) in self.accounts.into_iter().skip(can_borrow.into()) {
             let mut bucket = account.bytes[usize::from(is_bulk)].lock().await;
             let ready_time = bucket.get_ready_time(BURST);
             if ready_time > created_at.elapsed() {
@@ -255,10 +259,19 @@ mod tests {
             for _ in 0..byte_count / 4_096 {
                 quota.charge_read(false, 4_096, CONTROL_BYTE_RATE).await;
             }
-            server.created_at.elapsed().as_secs_f64().round()
+            server.created_at.elapsed().as_secs_f64()
         };
         let floods = (0..HONEST.0).map(|id| measure_seconds(MemberId(id), 11 * share));
-        let seconds = tokio::join!(join_all(floods), measure_seconds(HONEST, 4 * share));
-        assert_eq!(seconds, (vec![10.0; 49], 3.0));
+        let (hostile, honest) = tokio::join!(join_all(floods), measure_seconds(HONEST, 4 * share));
+        // The first requester has borrowed half of the initial burst.
+        assert!(
+            hostile[1..].iter().all(|seconds| seconds.round() == 10.0),
+            "{hostile:?}"
+        );
+        assert_eq!(honest.round(), 3.0);
+        // Alone, a requester gets the whole rate and no more.
+        let start = server.created_at.elapsed().as_secs_f64();
+        let seconds = measure_seconds(HONEST, 10 * CONTROL_BYTE_RATE).await - start;
+        assert!((9.0..11.0).contains(&seconds), "{seconds}");
     }
 }

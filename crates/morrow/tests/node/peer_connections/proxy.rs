@@ -19,6 +19,8 @@ pub struct Proxies {
     pub bytes_per_second: AtomicU64,
     /// The delay of each connection's first bytes from the dialer, like that of a handshake.
     pub handshake_delay_ms: AtomicU64,
+    /// Whether new connections pass only the dialer's first read, so that only its side completes TLS.
+    pub stalls_after_hello: AtomicBool,
     connections: Mutex<Vec<Weak<Connection>>>,
 }
 
@@ -92,6 +94,7 @@ impl Proxies {
         if direction == 0 {
             thread::sleep(Duration::from_millis(self.handshake_delay_ms.load(Relaxed)));
         }
+        let stalls_after_hello = direction == 0 && self.stalls_after_hello.load(Relaxed);
         let mut buffer = [0; 2048];
         while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
             *connection.active_at.lock().unwrap() = Instant::now();
@@ -102,6 +105,9 @@ impl Proxies {
             }
             if !is_silenced() && destination.write_all(&buffer[..byte_count]).is_err() {
                 break;
+            }
+            if stalls_after_hello {
+                connection.silence_direction(direction);
             }
         }
         if !is_silenced() {

@@ -153,3 +153,27 @@ fn nobody_keeps_requesting_tunnels_to_a_validator_that_is_down() {
     std::thread::sleep(Duration::from_secs(6));
     assert_eq!(count_requests(), expected);
 }
+
+/// Two handshake timeouts alone would take 10 s.
+#[test]
+fn relay_that_stalls_after_the_tls_handshake_does_not_block_further_attempts() {
+    let proxied = ProxiedNetwork::start(3);
+    for proxies in &proxied.proxies[2] {
+        proxies.stalls_after_hello.store(true, Relaxed);
+    }
+    proxied.break_link(&[0, 1]);
+    let count_requests = || {
+        proxied
+            .network
+            .get_metric(0, "morrow_tunnel_requests_total")
+    };
+    let (first_count, start) = (count_requests(), std::time::Instant::now());
+    wait_until("three tunnels are requested", || {
+        count_requests() >= first_count + 3.0
+    });
+    assert!(
+        start.elapsed() < Duration::from_secs(10),
+        "{:?}",
+        start.elapsed()
+    );
+}
