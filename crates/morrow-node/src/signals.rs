@@ -109,6 +109,8 @@ impl Snapshot {
         let (reason, status) = (self.get_unready_reason()?, &self.status);
         Some(if status.voting == VotingState::Ended {
             format!("{reason}; {GENERATION_ENDED}")
+        } else if status.participation == Participation::AwaitingGeneration {
+            format!("{reason}; {}", describe_participation(status))
         } else if status.needs_generation {
             format!(
                 "{reason}; more than f validators have lost or copied their vote logs, so start them from the original data directories, or start a new generation with `morrow recover`"

@@ -5,7 +5,7 @@ use std::iter::once;
 use morrow_storage::{AbandonedBlocks, Disk, UnopenedDirectory};
 use morrow_types::{
     CertifiedHeader, EpochRecord, Generation, GenerationEnd, Genesis, LogRecord, LogVerifier,
-    MemberId, ValidatorIndex, View,
+    LoggedGeneration, MemberId, ValidatorIndex, View,
 };
 
 use crate::RecoveryError;
@@ -21,8 +21,13 @@ pub fn enter_generation(
     let network = genesis.to_network();
     let directory = UnopenedDirectory::new(disk, &network, validator);
     let votes = directory.read_vote_log()?;
-    let logged_id = LogRecord::find_generation(&votes).unwrap_or(network.id);
-    if (verifier.get_table().get_rows().iter()).all(|row| row.generation != logged_id) {
+    let (logged, table) = (LogRecord::find_generation(&votes), verifier.get_table());
+    let logged_id = logged.map_or(network.id, |it| it.id);
+    // Two restores of one backup make sibling generations. As for readers, the later one prevails.
+    let is_sibling = !table.contains_generation(logged_id);
+    let is_earlier = (logged.and_then(|it| it.min_timestamp_ms))
+        .is_some_and(|time_ms| time_ms < table.get_last_row().min_timestamp_ms);
+    if is_sibling && !is_earlier {
         return Err(RecoveryError::UnknownGeneration(logged_id));
     }
     if network.generation == network.id {
@@ -42,7 +47,13 @@ pub fn enter_generation(
         // An abandoned handover adds no key.
         let _ = verifier.add_handover(handover);
     }
-    let is_abandoned = |certified: &CertifiedHeader| verifier.is_abandoned(certified, &keys);
+    let is_abandoned = |certified: &CertifiedHeader| {
+        if is_sibling {
+            verifier.verify_certified(certified).is_err()
+        } else {
+            verifier.is_abandoned(certified, &keys)
+        }
+    };
     let is_log_outdated = logged_id != network.generation;
     // The blocks can come from another backup than the vote log.
     let mut last_headers =
@@ -53,7 +64,11 @@ pub fn enter_generation(
     .transpose()?;
     if is_log_outdated {
         let floor = is_unused(&votes, generation, MemberId(validator.0)).then_some(View(0));
-        let records = once(LogRecord::Generation(network.generation))
+        let logged = LoggedGeneration {
+            id: network.generation,
+            min_timestamp_ms: Some(generation.min_timestamp_ms),
+        };
+        let records = once(LogRecord::Generation(logged))
             .chain(floor.map(|view| LogRecord::VoteFloor(Some(view))));
         directory.replace_vote_log(records.collect())?;
     }

@@ -1,5 +1,7 @@
 //! The reasons why a step of a recovery is refused.
 
+use std::ops::RangeInclusive;
+
 use morrow_crypto::Digest;
 use morrow_storage::{ArchiveError, StorageError};
 use morrow_types::{GenerationError, Height};
@@ -46,6 +48,12 @@ pub enum RecoveryError {
     OtherBlock { kept_height: Height },
     #[error("the generation keeps height {kept_height}, but this validator lacks that block")]
     MissingBlocks { kept_height: Height },
+    #[error("this validator lacks the kept blocks from height {} to {}", .0.start(), .0.end())]
+    MissingHistory(RangeInclusive<Height>),
+    #[error(
+        "the generation returns to a group key that an earlier generation has replaced, and that may be stolen"
+    )]
+    ReplacedKey,
     #[error("this validator has no block to abandon up to height {0}")]
     NothingToAbandon(Height),
     #[error(

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use morrow_crypto::GroupKey;
 use morrow_types::{
     Change, Configuration, GENERATION_FORMAT_VERSION, Generation, Genesis, Handover, Height,
     KeptSegment, LogHeader, LogVerifier, get_quorum,
@@ -17,7 +18,7 @@ pub struct ProposalOptions {
     /// The last block to keep, whatever members have voted for above it. By default it is the latest
     /// block that a report proves.
     pub kept_height: Option<Height>,
-    /// Replaces the members, keys and parameters of the kept block.
+    /// Replaces the members, keys and parameters of the kept block, if it has another group key.
     pub configuration: Option<Arc<Configuration>>,
 }
 
@@ -42,8 +43,10 @@ pub fn propose_generation(
 
     let parent = genesis.get_latest_generation();
     let headers = reports.iter().filter_map(|it| it.get_last_header());
+    let default = get_default_configuration(genesis, kept_handover.as_deref());
     let base = (options.configuration.clone())
-        .unwrap_or_else(|| get_kept_configuration(genesis, kept_handover.as_deref()));
+        .filter(|it| it.threshold != default.threshold)
+        .unwrap_or(default);
     // Key files are ordered by epoch, so the new one follows the abandoned ones too.
     let known_epoch =
         (parent.iter().map(|it| it.configuration.change.epoch)).fold(base.change.epoch, u64::max);
@@ -128,7 +131,29 @@ fn find_quorum_height(generation: &Generation) -> Result<Height, RecoveryError> 
     (heights.get(quorum - 1).copied()).ok_or(RecoveryError::TooFewReports { count, quorum })
 }
 
-pub(crate) fn get_kept_configuration(
+/// Returns the configuration of the kept block, or that of the latest generation if a generation has
+/// replaced the former's key.
+pub(crate) fn get_default_configuration(
+    genesis: &Genesis,
+    kept_handover: Option<&Handover>,
+) -> Arc<Configuration> {
+    let kept = get_kept_configuration(genesis, kept_handover);
+    (genesis.get_latest_generation())
+        .filter(|_| is_replaced_key(genesis, kept.threshold.get_group_key()))
+        .map_or(kept, |parent| Arc::clone(&parent.configuration))
+}
+
+/// Returns whether a generation of `genesis` has continued the blocks of `key` with another key.
+pub(crate) fn is_replaced_key(genesis: &Genesis, key: GroupKey) -> bool {
+    let mut generations = genesis.generations.iter().map(|it| &it.generation);
+    generations.any(|generation| {
+        let kept = get_kept_configuration(genesis, generation.kept_handover.as_deref());
+        kept.threshold.get_group_key() == key
+            && generation.configuration.threshold.get_group_key() != key
+    })
+}
+
+fn get_kept_configuration(
     genesis: &Genesis,
     kept_handover: Option<&Handover>,
 ) -> Arc<Configuration> {

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_storage::{Disk, Opened, Options};
+use morrow_storage::{Disk, Opened, Options, UnopenedDirectory};
 use morrow_types::{
-    Configuration, EpochRecord, Generation, GenerationEnd, Genesis, Height, LogRecord, LogVerifier,
-    MemberId, MemberReport, Network,
+    Configuration, EpochRecord, Generation, GenerationEnd, Genesis, Height, LogHeader, LogRecord,
+    LogVerifier, MemberId, MemberReport, Network,
 };
 
-use crate::proposal::{create_successor, get_kept_configuration};
+use crate::proposal::{create_successor, get_default_configuration, is_replaced_key};
 use crate::segments::{matches_segments, read_segments};
 use crate::voted_height::find_voted_height;
 use crate::{RecoveryError, Report, enter_generation};
@@ -24,6 +24,12 @@ pub struct Consent<'a> {
     pub abandoned_height: Option<Height>,
     /// The configuration for which the member got its share of the generation's key.
     pub share_configuration: Option<&'a Configuration>,
+    /// The member's retention period. It need not hold blocks that are this much older than the kept one.
+    pub retention_ms: Option<u64>,
+    /// The operator approves although the validator lacks blocks below the kept one.
+    pub allows_missing_blocks: bool,
+    /// The operator approves other `kept_segments` than those of the member's report.
+    pub allows_other_segments: bool,
 }
 
 /// The open data directory of a validator that is not running.
@@ -45,6 +51,7 @@ impl<'a> StoppedValidator<'a> {
         member: MemberId,
     ) -> Result<Self, RecoveryError> {
         let disk = Arc::new(disk);
+        Self::resume_installation(Arc::clone(&disk), genesis, verifier, member)?;
         enter_generation(Arc::clone(&disk), genesis, verifier, member.to_address())?;
         Self::open_storage(disk, genesis, verifier, member)
     }
@@ -87,7 +94,10 @@ impl<'a> StoppedValidator<'a> {
             accepted_generation: None,
         });
         let nonce = *end.nonce.get_or_insert(nonce);
-        end.max_height = end.max_height.max(catch_up_height);
+        if catch_up_height > end.max_height {
+            // An interrupted installation must check the new blocks too.
+            (end.max_height, end.accepted_generation) = (catch_up_height, None);
+        }
         self.write_end(end)?;
 
         let Opened {
@@ -125,6 +135,7 @@ impl<'a> StoppedValidator<'a> {
             .filter(|report| Some(report.nonce) == end.nonce)
             .ok_or(RecoveryError::UnlistedReport)?;
         self.check_time(generation, end.prepared_ms, now_ms)?;
+        self.check_configuration(generation, consent)?;
         self.check_consent(generation, consent)?;
         // Unless the operator abandons them, the validator has no votes above the new limit.
         let kept_height = generation.get_kept_height();
@@ -133,11 +144,18 @@ impl<'a> StoppedValidator<'a> {
         let (Some(kept), reader) = (&generation.kept, &self.storage.reader) else {
             return Ok(());
         };
-        // A quorum then holds the kept block, so an honest member can supply it to the others.
+        // A quorum then holds the kept blocks, so an honest member can supply them to the others.
         if reader.read_header(kept_height)?.is_none() {
             return Err(RecoveryError::MissingBlocks { kept_height });
         }
-        if !matches_segments(&self.network, reader, kept, &generation.kept_segments) {
+        if !consent.allows_missing_blocks {
+            self.check_history(&kept.certified.header, consent.retention_ms)?;
+        }
+        let segments = &generation.kept_segments;
+        if *segments != read_segments(&self.network, reader, kept)
+            && !(consent.allows_other_segments
+                && matches_segments(&self.network, reader, kept, segments))
+        {
             return Err(RecoveryError::WrongSegments);
         }
         Ok(())
@@ -154,8 +172,9 @@ impl<'a> StoppedValidator<'a> {
     ) -> Result<(), RecoveryError> {
         let mut validator = Self::open_storage(disk, genesis, verifier, member)?;
         let (id, end) = (Some(validator.network.generation), validator.end);
-        let is_accepted = LogRecord::find_generation(&validator.storage.restored.log) == id
-            || end.is_some_and(|end| end.accepted_generation == id);
+        let is_accepted =
+            LogRecord::find_generation(&validator.storage.restored.log).map(|it| it.id) == id
+                || end.is_some_and(|end| end.accepted_generation == id);
         let Some(generation) = genesis.get_latest_generation().filter(|_| !is_accepted) else {
             return Ok(());
         };
@@ -169,10 +188,80 @@ impl<'a> StoppedValidator<'a> {
         })
     }
 
+    /// Calls [`Self::accept_generation`] if `genesis` has reached a prepared member without that step,
+    /// and abandons none of its blocks. Otherwise [`enter_generation`] would void an intact vote log.
+    pub fn resume_installation(
+        disk: impl Disk + Clone + 'static,
+        genesis: &'a Genesis,
+        verifier: &'a LogVerifier,
+        member: MemberId,
+    ) -> Result<(), RecoveryError> {
+        let Some(report) = (genesis.get_latest_generation()).and_then(|it| it.find_report(member))
+        else {
+            return Ok(());
+        };
+        let directory =
+            UnopenedDirectory::new(disk.clone(), &genesis.to_network(), member.to_address());
+        let end = GenerationEnd::find_latest(&directory.read_vote_log()?);
+        if end.and_then(|end| end.nonce) != Some(report.nonce) {
+            return Ok(());
+        }
+        match Self::accept_generation(disk, genesis, verifier, member, Consent::default()) {
+            Err(RecoveryError::LaterBlocks { .. } | RecoveryError::OtherBlock { .. }) => Ok(()),
+            result => result,
+        }
+    }
+
     fn get_voted_height(&self) -> Height {
         let height = find_voted_height(&self.network, &self.storage.restored);
         let max_height = self.end.map_or(height, |end| end.max_height);
         height.min(max_height).max(self.storage.reader.get_height())
+    }
+
+    /// A validator that is far behind fetches the latest blocks first, so its height does not show
+    /// that it has the earlier ones.
+    fn check_history(
+        &self,
+        kept: &LogHeader,
+        retention_ms: Option<u64>,
+    ) -> Result<(), RecoveryError> {
+        let reader = &self.storage.reader;
+        let Some(gap) = (reader.get_missing().into_iter()).rfind(|gap| *gap.start() < kept.height)
+        else {
+            return Ok(());
+        };
+        let age_ms = (reader.read_header(gap.end().plus(1))?).map_or(0, |next| {
+            kept.timestamp_ms.saturating_sub(next.header.timestamp_ms)
+        });
+        if retention_ms.is_none_or(|retention_ms| age_ms < retention_ms) {
+            return Err(RecoveryError::MissingHistory(gap));
+        }
+        Ok(())
+    }
+
+    fn check_configuration(
+        &self,
+        generation: &Generation,
+        consent: Consent,
+    ) -> Result<(), RecoveryError> {
+        let next = &*generation.configuration;
+        if is_replaced_key(self.genesis, next.threshold.get_group_key()) {
+            return Err(RecoveryError::ReplacedKey);
+        }
+        let default = get_default_configuration(self.genesis, generation.kept_handover.as_deref());
+        // A share's configuration lacks the changes of parameters that have kept its key.
+        let base = (consent.share_configuration)
+            .filter(|it| it.threshold != default.threshold)
+            .unwrap_or(&default);
+        let parent_epoch =
+            (self.genesis.get_latest_generation()).map_or(0, |it| it.configuration.change.epoch);
+        let max_epoch = base.change.epoch.max(parent_epoch) + 1 + MAX_SKIPPED_EPOCHS;
+        if !(base.change.epoch.max(parent_epoch) + 1..=max_epoch).contains(&next.change.epoch)
+            || create_successor(base, next.change.epoch) != *next
+        {
+            return Err(RecoveryError::UnknownConfiguration);
+        }
+        Ok(())
     }
 
     fn check_consent(
@@ -180,19 +269,6 @@ impl<'a> StoppedValidator<'a> {
         generation: &Generation,
         consent: Consent,
     ) -> Result<(), RecoveryError> {
-        let next = &*generation.configuration;
-        let kept = get_kept_configuration(self.genesis, generation.kept_handover.as_deref());
-        let parent_epoch =
-            (self.genesis.get_latest_generation()).map_or(0, |it| it.configuration.change.epoch);
-        let is_successor = |base: &Configuration| {
-            let max_epoch = base.change.epoch.max(parent_epoch) + 1 + MAX_SKIPPED_EPOCHS;
-            (base.change.epoch + 1..=max_epoch).contains(&next.change.epoch)
-                && create_successor(base, next.change.epoch) == *next
-        };
-        let mut bases = consent.share_configuration.into_iter().chain([&*kept]);
-        if next.change.find_index(self.member).is_some() && !bases.any(is_successor) {
-            return Err(RecoveryError::UnknownConfiguration);
-        }
         let (kept_height, voted_height) = (generation.get_kept_height(), self.get_voted_height());
         if let Some(stored) = self.storage.reader.read_header(kept_height)?
             && Some(&stored.header) != generation.get_kept_header()

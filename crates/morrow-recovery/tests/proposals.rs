@@ -161,3 +161,26 @@ fn only_the_original_vote_log_of_a_consenting_member_starts_intact() {
         assert_eq!(is_intact, !is_copy && has_consent);
     }
 }
+
+#[test]
+fn catch_up_after_an_interrupted_installation_withdraws_the_consent() {
+    let fixture = Fixture::new();
+    let genesis = fixture.extend_genesis(&[(1, 1), (2, 2), (3, 3)]).unwrap();
+    let (disk, verifier, member) = (&fixture.disks[0], create_verifier(&genesis), MemberId(0));
+    StoppedValidator::accept_generation(
+        disk.clone(),
+        &genesis,
+        &verifier,
+        member,
+        Consent::default(),
+    )
+    .unwrap();
+    let verifier = create_verifier(&fixture.genesis);
+    let mut validator =
+        StoppedValidator::open(disk.clone(), &fixture.genesis, &verifier, member).unwrap();
+    validator.prepare(Digest::ZERO, NOW_MS, Height(5)).unwrap();
+    let directory =
+        UnopenedDirectory::new(disk.clone(), &genesis.to_network(), member.to_address());
+    let end = GenerationEnd::find_latest(&directory.read_vote_log().unwrap());
+    assert_eq!(end.unwrap().accepted_generation, None);
+}

@@ -58,7 +58,10 @@ pub fn initialize(
     }
     let mut records = vec![LogRecord::VoteFloor(Some(View(0)))];
     if network.generation != network.id {
-        records.push(LogRecord::Generation(network.generation));
+        records.push(LogRecord::Generation(morrow_types::LoggedGeneration {
+            id: network.generation,
+            min_timestamp_ms: None,
+        }));
     }
     VoteLog::create(directory, records, 0).map(drop)
 }

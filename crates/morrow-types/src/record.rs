@@ -33,10 +33,19 @@ pub enum LogRecord {
     LegacyRecovery,
     /// Releases up to 0.4.0 marked a copied log with it. Storage reads it as `VoteFloor(None)`.
     LegacyCopiedLog,
-    /// The log belongs to the generation with this id, and otherwise to the first. It is never pruned.
-    Generation(Digest),
+    /// The log belongs to this generation, and otherwise to the first. It is never pruned.
+    Generation(LoggedGeneration),
     /// The validator casts no further consensus vote. The latest of these is never pruned.
     GenerationEnd(GenerationEnd),
+}
+
+/// The generation of a vote log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoggedGeneration {
+    /// See [`crate::Generation::compute_id`].
+    pub id: Digest,
+    /// See [`crate::TrustRow::min_timestamp_ms`]. A joiner's initial log has none.
+    pub min_timestamp_ms: Option<u64>,
 }
 
 /// The state of a validator that is prepared for the next [`crate::Generation`].
@@ -63,10 +72,10 @@ impl GenerationEnd {
 }
 
 impl LogRecord {
-    /// Returns the id of the generation that `log` belongs to, unless that is the first.
-    pub fn find_generation(log: &[Self]) -> Option<Digest> {
+    /// Returns the generation that `log` belongs to, unless that is the first.
+    pub fn find_generation(log: &[Self]) -> Option<LoggedGeneration> {
         log.iter().find_map(|record| match record {
-            Self::Generation(id) => Some(*id),
+            Self::Generation(generation) => Some(*generation),
             _ => None,
         })
     }

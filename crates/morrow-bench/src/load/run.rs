@@ -60,6 +60,7 @@ pub struct LoadConfig {
 }
 
 /// Waits for the network, sends `schedule` through `clients`, and writes each outcome to `history`.
+/// It ends early if a client stops.
 pub async fn run_load(
     config: &LoadConfig,
     clients: &[Client],
@@ -67,8 +68,7 @@ pub async fn run_load(
     history: Option<BufWriter<File>>,
 ) -> Result<Measurement> {
     wait_for_network(config, clients).await?;
-    let measurement = run_schedule(config, clients, schedule, history).await?;
-    find_stop_cause(clients).map_or(Ok(measurement), |cause| Err(cause.into()))
+    run_schedule(config, clients, schedule, history).await
 }
 
 fn find_stop_cause(clients: &[Client]) -> Option<StopCause> {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! report-MEMBER.json                  from `prepare`
+//! report-MEMBER-*.sig                 from `prepare`, by content and identity key
 //! generation.json                     from `propose`
 //! admin-generation-approval-*.sig     from `approve`, by member and generation id
 //! ```
@@ -11,14 +12,16 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use morrow_crypto::{Digest, PublicKey, SignedMessage, SigningKey, hash_parts, verify_signature};
 use morrow_recovery::{ProposalOptions, Report, propose_generation};
 use morrow_types::{
-    Generation, Genesis, LogVerifier, MAX_MEMBER_IDS, MAX_TEXT_FILE_BYTES, MemberId,
-    SignedGeneration,
+    EpochMember, Generation, Genesis, LogVerifier, MAX_MEMBER_IDS, MAX_TEXT_FILE_BYTES, MemberId,
+    MemberReport, SignedGeneration, encode,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::description::describe_generation;
 use crate::files::{format_json, read_untrusted_file, replace_file, strip_byte_order_mark};
 use crate::reconfigure::SignatureSet;
 
@@ -35,13 +38,21 @@ fn format_report_name(member: MemberId) -> String {
     format!("report-{member}.json")
 }
 
+/// Returns the message that `key` signs for `report` in generation `parent`, and that signature's file name.
+fn encode_report(parent: Digest, report: &MemberReport, key: PublicKey) -> (Vec<u8>, String) {
+    let message = encode(&("morrow/v1/generation-report", parent, report));
+    let suffix = hex::encode(&hash_parts(&[&message, &key.0]).0[..8]);
+    (message, format!("report-{}-{suffix}.sig", report.member))
+}
+
 impl RecoveryChannel {
     /// Returns the channel in `directory`, which the first write creates.
     pub fn new(directory: &Path) -> Self {
         Self(directory.to_owned())
     }
 
-    /// Builds the next generation of `genesis` from the reports, and replaces any earlier proposal.
+    /// Builds the next generation of `genesis` from the reports. It replaces an earlier proposal,
+    /// unless a quorum has approved that, or it has an approval and differs only in its time.
     pub fn propose_generation(
         &self,
         genesis: &Genesis,
@@ -50,6 +61,24 @@ impl RecoveryChannel {
     ) -> Result<Generation> {
         let (reports, now_ms) = (self.read_reports(), read_unix_ms()?);
         let generation = propose_generation(genesis, verifier, &reports, options, now_ms)?;
+        if let Ok(earlier) = self.read_generation()
+            && earlier.parent == generation.parent
+        {
+            let approvals = self.get_approvals(&earlier);
+            let approval_count = approvals.read_signatures().0.len();
+            let repeated = Generation {
+                min_timestamp_ms: earlier.min_timestamp_ms,
+                ..generation.clone()
+            };
+            if approval_count > 0 && repeated == earlier {
+                return Ok(repeated);
+            }
+            ensure!(
+                approval_count < approvals.get_quorum(),
+                "a quorum has approved generation {}, so members may have installed it. Install it, or delete {GENERATION_FILE_NAME} if none has",
+                earlier.compute_id()
+            );
+        }
         self.write_file(GENERATION_FILE_NAME, &generation)?;
         Ok(generation)
     }
@@ -57,6 +86,22 @@ impl RecoveryChannel {
     /// Returns the proposed generation, unverified.
     pub fn read_generation(&self) -> Result<Generation> {
         self.read_file(GENERATION_FILE_NAME)
+    }
+
+    /// Returns everything that an admin must read before approving `generation`.
+    pub fn describe_generation(&self, generation: &Generation) -> String {
+        let is_signed = |member: &EpochMember, report: &MemberReport| {
+            let key = member.identity;
+            let (message, name) = encode_report(generation.parent, report, key);
+            self.read_file(&name).is_ok_and(|signature| {
+                verify_signature(&SignedMessage {
+                    key,
+                    signature,
+                    message: &message,
+                })
+            })
+        };
+        describe_generation(generation, is_signed)
     }
 
     /// Returns `genesis` with the approved `generation`, which it may already end with.
@@ -82,6 +127,12 @@ impl RecoveryChannel {
 
     pub(super) fn write_report(&self, report: &Report) -> Result<()> {
         self.write_file(&format_report_name(report.summary.member), report)
+    }
+
+    pub(super) fn sign_report(&self, report: &Report, identity: &SigningKey) -> Result<()> {
+        let (message, name) =
+            encode_report(report.generation, &report.summary, identity.public_key());
+        self.write_file(&name, &identity.sign(&message))
     }
 
     /// Anyone can write to the channel, so an invalid file only withholds one report.

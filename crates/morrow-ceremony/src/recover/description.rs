@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use morrow_recovery::RecoveryError;
-use morrow_types::{EpochMember, Generation};
+use morrow_types::{EpochMember, Generation, MemberReport};
 
 /// The end of the year 9999, after which RFC 3339 has no notation.
 const MAX_TIME_MS: u64 = 253_402_300_799_999;
@@ -12,10 +12,17 @@ fn format_time(unix_ms: u64) -> impl std::fmt::Display {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_TIME_MS)))
 }
 
-fn describe_member(generation: &Generation, member: &EpochMember) -> String {
+fn describe_member(
+    generation: &Generation,
+    member: &EpochMember,
+    is_signed: impl Fn(&MemberReport) -> bool,
+) -> String {
     let state = match generation.find_report(member.id) {
         None => {
             "NO REPORT: it may hold later blocks, and counts toward f until blocks resume".into()
+        }
+        Some(report) if !is_signed(report) => {
+            "NO REPORT with its signature: it may hold later blocks".into()
         }
         Some(report) if report.voted_height > generation.get_kept_height() => format!(
             "ABANDONS blocks: it has stored height {}, and voted up to {}",
@@ -26,8 +33,11 @@ fn describe_member(generation: &Generation, member: &EpochMember) -> String {
     format!("  {} {:?}: {state}", member.id, member.name)
 }
 
-/// Returns everything that an admin must read before approving `generation`.
-pub fn describe_generation(generation: &Generation) -> String {
+/// `is_signed` tells whether a listed report is the member's own. The proposer can write any.
+pub(super) fn describe_generation(
+    generation: &Generation,
+    is_signed: impl Fn(&EpochMember, &MemberReport) -> bool,
+) -> String {
     let configuration = &generation.configuration;
     let kept = generation
         .get_kept_header()
@@ -50,7 +60,10 @@ pub fn describe_generation(generation: &Generation) -> String {
         format!("Members of epoch {}:", configuration.change.epoch),
     ];
     let members = configuration.change.members.iter();
-    lines.extend(members.map(|member| describe_member(generation, member)));
+    lines.extend(
+        members
+            .map(|member| describe_member(generation, member, |report| is_signed(member, report))),
+    );
     lines.push(format!("Id: {}", generation.compute_id()));
     lines.join("\n")
 }
@@ -70,6 +83,12 @@ pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
         ),
         Some(RecoveryError::MissingBlocks { .. }) => {
             "run the validator beside its peers until it has that height, stop it, and repeat this command".into()
+        }
+        Some(RecoveryError::MissingHistory(_)) => {
+            "run the validator beside its peers, stop it, and repeat this command. If no member or archive has those blocks, pass --allow-missing-blocks".into()
+        }
+        Some(RecoveryError::WrongSegments) => {
+            "they decide which old receipts verify. If members have pruned different blocks, compare them with those in the report of a member that you trust, and pass --allow-other-segments".into()
         }
         Some(RecoveryError::OtherBlock { .. }) => {
             "move the data directory aside, keep it as evidence, and continue with an empty one".into()

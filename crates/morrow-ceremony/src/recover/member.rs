@@ -15,6 +15,15 @@ use super::channel::read_unix_ms;
 use crate::files::replace_genesis_file;
 use crate::reconfigure::{AdminSigner, KeyStore, SigningOutcome};
 
+/// What an admin approves beyond the default rules. See [`Consent`].
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct ApprovalOverrides {
+    pub abandoned_height: Option<Height>,
+    pub allows_missing_blocks: bool,
+    pub allows_other_segments: bool,
+}
+
 /// A member whose validator is stopped. It holds the lock of the data directory.
 pub struct RecoveringMember {
     store: KeyStore,
@@ -57,9 +66,22 @@ impl RecoveringMember {
         channel: &RecoveryChannel,
         catch_up_height: Height,
     ) -> Result<MemberReport> {
+        if let Ok(id) = channel.read_generation().map(|it| it.compute_id()) {
+            ensure!(
+                !self.store.verifier.get_table().contains_generation(id),
+                "the channel's generation {id} is already installed, so nothing was changed. To end that generation too, use a new channel"
+            );
+        }
         let (nonce, now_ms) = (Digest(rand::random()), read_unix_ms()?);
         let report = (self.open_validator()?).prepare(nonce, now_ms, catch_up_height)?;
         self.guard.renew_id();
+        // The generation can name the configuration of any share.
+        let entries = self
+            .iter_share_configurations()
+            .filter_map(|it| it.change.find_member(self.id));
+        for identity in entries.filter_map(|it| self.store.keys.find_identity(it.identity)) {
+            channel.sign_report(&report, &identity)?;
+        }
         channel.write_report(&report)?;
         Ok(report.summary)
     }
@@ -75,10 +97,17 @@ impl RecoveringMember {
         &self,
         channel: &RecoveryChannel,
         generation: &Generation,
-        abandoned_height: Option<Height>,
+        overrides: ApprovalOverrides,
         signer: &AdminSigner,
     ) -> Result<SigningOutcome> {
-        let consent = self.get_consent(generation, abandoned_height);
+        let share = self.store.keys.find_share(&generation.configuration);
+        let consent = Consent {
+            abandoned_height: overrides.abandoned_height,
+            share_configuration: share.map(|it| &*it.configuration),
+            retention_ms: self.store.config.get_retention_ms(),
+            allows_missing_blocks: overrides.allows_missing_blocks,
+            allows_other_segments: overrides.allows_other_segments,
+        };
         ensure!(
             consent.share_configuration.is_some(),
             "member {} has no share of the generation's key. Restore its key directory, or propose again with --configuration",
@@ -99,7 +128,10 @@ impl RecoveringMember {
         let (store, disk) = (&self.store, || Arc::clone(&self.disk));
         let genesis = channel.extend_genesis(&store.genesis, &store.verifier, generation)?;
         let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
-        let consent = self.get_consent(generation, abandoned_height);
+        let consent = Consent {
+            abandoned_height,
+            ..Consent::default()
+        };
         StoppedValidator::accept_generation(disk(), &genesis, &verifier, self.id, consent)?;
         self.guard.renew_id();
         // Another user may own the file, and have installed the generation there.
@@ -123,17 +155,5 @@ impl RecoveringMember {
             &store.verifier,
             self.id,
         )?)
-    }
-
-    fn get_consent(
-        &self,
-        generation: &Generation,
-        abandoned_height: Option<Height>,
-    ) -> Consent<'_> {
-        let share = self.store.keys.find_share(&generation.configuration);
-        Consent {
-            abandoned_height,
-            share_configuration: share.map(|it| &*it.configuration),
-        }
     }
 }

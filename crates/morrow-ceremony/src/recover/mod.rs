@@ -5,5 +5,5 @@ mod description;
 mod member;
 
 pub use self::channel::RecoveryChannel;
-pub use self::description::{add_advice, describe_generation};
-pub use self::member::RecoveringMember;
+pub use self::description::add_advice;
+pub use self::member::{ApprovalOverrides, RecoveringMember};

@@ -255,7 +255,7 @@ impl Cluster {
             let accept = |abandoned_height| {
                 let consent = Consent {
                     abandoned_height,
-                    share_configuration: None,
+                    ..Consent::default()
                 };
                 StoppedValidator::accept_generation(
                     disk.clone(),
@@ -274,7 +274,10 @@ impl Cluster {
             if weakening == Some(RecoveryWeakening::VoteLogAtInstall) {
                 let network = genesis.to_network();
                 let records = vec![
-                    LogRecord::Generation(network.generation),
+                    LogRecord::Generation(morrow_types::LoggedGeneration {
+                        id: network.generation,
+                        min_timestamp_ms: None,
+                    }),
                     LogRecord::VoteFloor(Some(View(0))),
                 ];
                 UnopenedDirectory::new(disk, &network, address).replace_vote_log(records)?;

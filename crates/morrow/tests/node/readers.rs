@@ -27,7 +27,9 @@ fn readers_stop_until_the_generation_is_accepted_and_then_list_the_loss() {
     });
     restore_backups(&mut network);
     wait_until("the load has ended", || load.is_finished());
-    assert_failure(&load.join().unwrap(), 1, "the generation ended");
+    let output = load.join().unwrap();
+    assert_failure(&output, 1, "the generation ended");
+    assert!(!output.stdout.is_empty(), "the load has no report");
 
     let id = network.get_network().generation.to_string();
     assert_eq!(network.wait_for_exit(OBSERVER).code(), Some(1));

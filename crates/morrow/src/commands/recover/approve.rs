@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_ceremony::recover::RecoveringMember;
+use morrow_ceremony::recover::{ApprovalOverrides, RecoveringMember};
 
 use super::ConsentArguments;
 use crate::commands::reconfigure::SignerArguments;
 
 /// Show the proposed generation and, given its id, approve it with this member's admin key
 ///
-/// The validator must be stopped and must hold the kept block. The command refuses a generation that
+/// The validator must be stopped and must hold the kept blocks. The command refuses a generation that
 /// lacks a block which this validator has stored or voted for.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,6 +19,14 @@ pub struct Arguments {
     config: PathBuf,
     #[command(flatten)]
     consent: ConsentArguments,
+    /// Approve although this validator lacks blocks below the kept one. No reader can pass a block that
+    /// every member lacks
+    #[arg(long)]
+    allow_missing_blocks: bool,
+    /// Approve other kept_segments than those in this member's report, if members have pruned different
+    /// blocks. Wrong ones void kept receipts, or accept abandoned ones
+    #[arg(long)]
+    allow_other_segments: bool,
     #[command(flatten)]
     signer: SignerArguments,
 }
@@ -30,7 +38,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let outcome = member.approve_generation(
         &channel,
         &generation,
-        arguments.consent.get_abandoned_height(),
+        ApprovalOverrides {
+            abandoned_height: arguments.consent.get_abandoned_height(),
+            allows_missing_blocks: arguments.allow_missing_blocks,
+            allows_other_segments: arguments.allow_other_segments,
+        },
         &arguments.signer.load_signer()?,
     )?;
     arguments.signer.report_outcome(outcome)

@@ -9,7 +9,7 @@ mod rehearse;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use morrow_ceremony::recover::{RecoveryChannel, add_advice, describe_generation};
+use morrow_ceremony::recover::{RecoveryChannel, add_advice};
 use morrow_crypto::Digest;
 use morrow_types::{Generation, Height};
 
@@ -65,7 +65,7 @@ impl ConsentArguments {
     fn confirm_generation(&self) -> Result<(RecoveryChannel, Generation)> {
         let channel = RecoveryChannel::new(&self.channel);
         let generation = channel.read_generation()?;
-        print_line(describe_generation(&generation))?;
+        print_line(channel.describe_generation(&generation))?;
         let expected = self.id.ok_or_else(|| {
             UsageError(
                 "nothing was changed; to consent to this generation, pass its id with --id".into(),

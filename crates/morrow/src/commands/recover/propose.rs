@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use morrow_ceremony::recover::{RecoveryChannel, describe_generation};
+use morrow_ceremony::recover::RecoveryChannel;
 use morrow_recovery::ProposalOptions;
 use morrow_types::{Genesis, Height, read_text_file};
 
@@ -39,5 +39,5 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let channel = RecoveryChannel::new(&arguments.channel);
     let generation = channel.propose_generation(&genesis, &verifier, &options)?;
-    print_line(describe_generation(&generation))
+    print_line(channel.describe_generation(&generation))
 }

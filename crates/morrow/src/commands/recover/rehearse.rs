@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use morrow_ceremony::reconfigure::AdminSigner;
-use morrow_ceremony::recover::{RecoveringMember, RecoveryChannel, describe_generation};
+use morrow_ceremony::recover::{ApprovalOverrides, RecoveringMember, RecoveryChannel};
 use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
 use morrow_recovery::ProposalOptions;
 use morrow_storage::{FileDisk, StorageError, open_reader};
@@ -73,7 +73,7 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
         generation = channel.propose_generation(&genesis, &verifier, &options);
     }
     let generation = generation?;
-    print_line(describe_generation(&generation))?;
+    print_line(channel.describe_generation(&generation))?;
     members.retain(|member| generation.find_report(member.get_id()).is_some());
     install_generation(&members, &channel, &generation)?;
     extend_genesis_file(&genesis_path, &channel, &generation)?;
@@ -179,12 +179,15 @@ fn install_generation(
         tracing::warn!("member {}: {error:#}", member.get_id());
     };
     for member in members {
-        if let Err(error) = member.approve_generation(
-            channel,
-            generation,
-            get_abandoned_height(member),
-            &AdminSigner::Identity,
-        ) {
+        // One operator has every data directory, and is the proposer.
+        let overrides = ApprovalOverrides {
+            abandoned_height: get_abandoned_height(member),
+            allows_missing_blocks: true,
+            allows_other_segments: true,
+        };
+        if let Err(error) =
+            member.approve_generation(channel, generation, overrides, &AdminSigner::Identity)
+        {
             log_failure(member, &error);
         }
     }

@@ -78,7 +78,7 @@ fn prepare_at_one_height(network: &mut TestNetwork) {
     let read_height = |id| {
         let report: serde_json::Value =
             serde_json::from_slice(&network.read_file(&format!("r/report-{id}.json"))).unwrap();
-        report["summary"]["durable_height"].as_u64().unwrap()
+        report["summary"]["voted_height"].as_u64().unwrap()
     };
     let height = (0..4).map(read_height).max().unwrap();
     prepare_members(network, &format!("--catch-up-to {height}"));

@@ -131,7 +131,13 @@ pub fn measure_load(arguments: &Arguments) -> Result<Report> {
             .context("cannot write the histogram file")?;
         file.flush().context("cannot write the histogram file")?;
     }
-    Ok(measurement.into())
+    let report = measurement.into();
+    if let Some(cause) = clients.iter().find_map(|client| client.get_stop_cause()) {
+        // `cause` explains the unacknowledged transfers, so it replaces the error about them.
+        let _ = print_report(&report, arguments.json);
+        return Err(cause.into());
+    }
+    Ok(report)
 }
 
 pub(super) const HISTORY_FORMAT: OutputFormat = OutputFormat {

@@ -1,5 +1,7 @@
 //! `morrow recover`, and the restores that must not resume without it.
 
+mod procedure;
+
 use rustix::process::Signal;
 
 use crate::client_support::parse_json_lines;
@@ -292,8 +294,7 @@ fn network_of_version_1_keeps_its_blocks_and_evidence_in_a_new_generation() {
 #[test]
 fn power_cut_under_load_and_more_than_f_wipes_lose_no_receipt() {
     let mut network = TestNetwork::start(&[]);
-    let line =
-        "bench load --directory . --rate 500 --duration 6 --timeout 1 --history history.jsonl";
+    let line = "bench load --directory . --rate 500 --duration 6 --history history.jsonl";
     let mut command = network.create_client_command(line);
     let load = std::thread::spawn(move || command.output().unwrap());
     wait_until("the load has receipts", || {

@@ -1,0 +1,269 @@
+//! Repeated, misordered and forged steps of `morrow recover`, with one genesis file for each member.
+
+use std::ops::Range;
+
+use rustix::process::Signal;
+
+use super::{PROPOSE, format_step};
+use crate::support::*;
+use crate::upgrade::extract_fixture;
+
+impl TestNetwork {
+    fn start_with_separate_genesis_files() -> Self {
+        let mut network = Self::initialize(&[]);
+        network.run_script(
+            "for path in validator-?; do cp genesis.json $path; sed -i s,../genesis,genesis, $path/config.toml; done",
+        );
+        network.start_validators(0..4);
+        network
+    }
+
+    fn run_steps(&self, step: &str, ids: Range<usize>) {
+        ids.for_each(|id| _ = self.read_output(&format_step(step, id)));
+    }
+
+    #[track_caller]
+    fn assert_step_failure(&self, step: &str, id: usize, expected: &str) {
+        assert_failure(&self.run_client(&format_step(step, id)), 1, expected);
+    }
+
+    fn read_json_file(&self, name: &str) -> serde_json::Value {
+        serde_json::from_slice(&self.read_file(name)).unwrap()
+    }
+
+    /// Prepares the stopped members `ids` in a new channel, and returns their common height.
+    fn prepare_at_common_height(&mut self, ids: Range<usize>) -> u64 {
+        self.run_script("rm -rf channel");
+        self.run_steps("prepare", ids.clone());
+        let read_height = |id| {
+            self.read_json_file(&format!("channel/report-{id}.json"))["summary"]["voted_height"]
+                .as_u64()
+        };
+        let height = ids.clone().filter_map(read_height).max().unwrap();
+        self.run_steps(&format!("prepare --catch-up-to {height}"), ids.clone());
+        self.spawn_validators(ids.clone());
+        for id in ids.clone() {
+            self.wait_for_metric(id, "morrow_durable_height", height as f64);
+        }
+        for id in ids.clone() {
+            self.stop_validator(id, Signal::TERM);
+        }
+        self.run_steps("prepare", ids);
+        height
+    }
+
+    /// Takes steps 3 to 6, and returns the new row of the trust table.
+    fn complete_recovery(&self, ids: Range<usize>, flags: &str) -> serde_json::Value {
+        let id = self.propose_generation(flags);
+        self.run_steps(&format!("approve --id {id}"), ids.clone());
+        self.run_steps(&format!("install --id {id}"), ids);
+        self.run_script("cp validator-0/genesis.json .");
+        let genesis = self.read_json_file("genesis.json");
+        genesis["trust"].as_array().unwrap().last().unwrap().clone()
+    }
+
+    /// Applies `edit` to the proposal. Returns its description and its id.
+    fn forge_proposal(&self, edit: impl FnOnce(&mut serde_json::Value)) -> (String, String) {
+        let mut generation = self.read_json_file("channel/generation.json");
+        edit(&mut generation);
+        self.write_file("channel/generation.json", generation.to_string());
+        let text = String::from_utf8(self.run_client(&format_step("approve", 0)).stdout).unwrap();
+        let id = text.rsplit_once("Id: ").unwrap().1.trim().to_owned();
+        (text, id)
+    }
+}
+
+/// Returns a stopped network whose members have all approved the generation with the returned id.
+fn create_approved_network() -> (TestNetwork, String) {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.stop_founders(Signal::TERM);
+    network.prepare_at_common_height(0..4);
+    let id = network.propose_generation("");
+    network.run_steps(&format!("approve --id {id}"), 0..4);
+    (network, id)
+}
+
+/// A validator that is far behind also stores the latest blocks first.
+#[test]
+fn member_with_a_gap_below_the_kept_block_does_not_approve() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.back_up_founders();
+    let height = network.write_receipt("receipt.json");
+    network.read_blocks(3, height + 2);
+    network.stop_founders(Signal::TERM);
+    let height = network.prepare_at_common_height(0..4);
+    network.restore_data("0-2");
+    network.spawn_validators(3..4);
+    let node = network.get_node_flag(3);
+    for id in 0..3 {
+        network.read_output(&format!(
+            "observe {node} --genesis genesis.json --data-directory validator-{id}/data --fill-validator {id} --from-height {height} --to-height {height}"
+        ));
+    }
+    network.stop_validator(3, Signal::TERM);
+    network.run_steps("prepare", 0..3);
+    let approve = format!("approve --id {}", network.propose_generation(""));
+    network.assert_step_failure(&approve, 0, "lacks the kept blocks");
+    network.run_steps(&format!("{approve} --allow-missing-blocks"), 0..1);
+
+    network.spawn_validators(0..4);
+    (0..4).for_each(|id| _ = network.read_blocks(id, height));
+    network.stop_founders(Signal::TERM);
+    network.complete_recovery(0..3, "");
+    network.run_script("rm -r validator-3/data; cp genesis.json validator-3");
+    network.start_validators(0..4);
+    network.check_common_log();
+}
+
+#[test]
+fn repeated_recovery_does_not_return_to_a_replaced_key() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.stop_founders(Signal::TERM);
+    network.run_script("cp validator-0/epochs/*/configuration.json fresh.json");
+    network.prepare_at_common_height(0..4);
+    network.propose_generation("");
+    let mut stolen = network.read_json_file("channel/generation.json")["configuration"].take();
+    let first_row = network.complete_recovery(0..4, "--configuration fresh.json");
+
+    network.run_script("rm -r channel");
+    network.run_steps("prepare", 0..4);
+    network.propose_generation("");
+    let (_, id) = network.forge_proposal(|generation| {
+        stolen["change"]["epoch"] = generation["configuration"]["change"]["epoch"].take();
+        generation["configuration"] = stolen;
+    });
+    let forged_approval = network.run_client(&format_step(&format!("approve --id {id}"), 0));
+    let second_row = network.complete_recovery(0..4, "");
+    assert_eq!(second_row["group_key"], first_row["group_key"]);
+    assert_failure(&forged_approval, 1, "an earlier generation has replaced");
+    network.start_validators(0..4);
+    network.check_common_log();
+}
+
+#[test]
+fn proposer_cannot_undo_a_kept_change_of_parameters() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.change_parameters("change");
+    network.stop_founders(Signal::TERM);
+    network.prepare_at_common_height(0..4);
+    network.propose_generation("--kept-height 0");
+    let outdated = network.read_json_file("channel/generation.json")["configuration"].take();
+    network.propose_generation("");
+    let (_, id) = network.forge_proposal(|generation| generation["configuration"] = outdated);
+    network.assert_step_failure(&format!("approve --id {id}"), 0, "configuration is neither");
+}
+
+#[test]
+fn proposer_cannot_hide_the_later_blocks_of_a_member() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.write_receipt("receipt.json");
+    network.stop_founders(Signal::TERM);
+    network.run_script("rm -r validator-[0-2]/data");
+    network.run_steps("prepare", 0..4);
+    network.propose_generation("--kept-height 0");
+    let (description, _) = network.forge_proposal(|generation| {
+        for field in ["durable_height", "voted_height"] {
+            generation["reports"][3][field] = 0.into();
+        }
+    });
+    for expected in [r#""validator-2": height 0"#, r#""validator-3": NO REPORT"#] {
+        assert!(description.contains(expected), "{description}");
+    }
+}
+
+#[test]
+fn proposer_cannot_widen_the_segments_of_an_old_log() {
+    let mut network = extract_fixture("recoveries-v4");
+    network.prepare_at_common_height(0..4);
+    network.propose_generation("");
+    let (_, id) = network.forge_proposal(|generation| {
+        for segment in generation["kept_segments"].as_array_mut().unwrap() {
+            segment["first"]["timestamp_ms"] = 0.into();
+        }
+    });
+    network.assert_step_failure(&format!("approve --id {id}"), 0, "kept_segments");
+    network.run_steps(&format!("approve --id {id} --allow-other-segments"), 0..1);
+}
+
+#[test]
+fn repeated_propose_keeps_the_approved_generation() {
+    let (network, id) = create_approved_network();
+    network.run_steps(&format!("install --id {id}"), 0..2);
+    assert_eq!(network.propose_generation(""), id);
+    let output = network.run_client(&format!("{PROPOSE} --kept-height 0"));
+    assert_failure(&output, 1, "a quorum has approved");
+    network.run_steps(&format!("install --id {id}"), 2..4);
+}
+
+#[test]
+fn repeated_prepare_does_not_end_the_installed_generation() {
+    let (mut network, id) = create_approved_network();
+    network.run_steps(&format!("install --id {id}"), 0..4);
+    for id in 0..2 {
+        network.assert_step_failure("prepare", id, "is already installed");
+    }
+    network.start_validators(0..4);
+}
+
+#[test]
+fn start_with_the_new_genesis_file_completes_the_installation() {
+    let (mut network, id) = create_approved_network();
+    network.run_script(&format!(
+        "for path in . validator-?; do morrow recover install --genesis $path/genesis.json --channel channel --id {id}; done"
+    ));
+    network.start_validators(0..4);
+    network.check_common_log();
+}
+
+/// Member 3 and the observer have blocks of the first restore, and miss the second.
+#[test]
+fn second_restore_of_one_backup_abandons_the_generation_of_the_first() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.write_receipt("kept.json");
+    network.stop_founders(Signal::TERM);
+    network.prepare_at_common_height(0..4);
+    network.run_script("mkdir backup; cp -a genesis.json validator-[0-2] backup");
+    network.complete_recovery(0..4, "");
+    network.start_validators(0..4);
+    let observe = "observe --directory . --data-directory observer --to-height";
+    network.read_output(&format!("{observe} {}", network.write_receipt("lost.json")));
+    network.stop_founders(Signal::TERM);
+
+    network.run_script("mv genesis.json first.json; rm -r validator-[0-2]; mv backup/* .");
+    network.prepare_at_common_height(0..3);
+    network.complete_recovery(0..3, "");
+    network.run_script("cp genesis.json validator-3");
+    network.start_validators(0..4);
+    network.check_common_log();
+    let observe = format!("{observe} {}", network.write_receipt("latest.json"));
+    network.read_output(&observe);
+    network.run_script("ls observer/abandoned-*.archive validator-3/data/abandoned-*.archive");
+    assert!(network.is_receipt_valid("kept.json") && !network.is_receipt_valid("lost.json"));
+    let output = network.run_client(&format!("{observe} --genesis first.json"));
+    assert!(!output.status.success());
+    network.read_output(&observe);
+}
+
+/// Hard links keep the creation times of the vote logs, as snapshots do.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_generation_voids_the_receipts_of_the_other_side_of_a_fork() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_founders(Signal::TERM);
+    network.run_script("for id in 0 1 2; do cp -a validator-$id $id; ln -f validator-$id/data/votes.log $id/data; done");
+    network.run_script("for id in 0 1 2; do cp $id/data/votes.log $id.log; done");
+    network.start_validators(0..3);
+    let height = network.write_receipt("other-side.json");
+    (0..3).for_each(|id| _ = network.stop_validator(id, Signal::TERM));
+    network.run_script("for id in 0 1 2; do cat $id.log > $id/data/votes.log; rm -r validator-$id; mv $id validator-$id; done");
+    network.start_validators(0..4);
+    network.read_blocks(0, height);
+    network.stop_founders(Signal::TERM);
+    network.start_new_generation();
+    assert!(network.read_ordered_transfers().is_empty());
+    assert!(
+        !network.is_receipt_valid("other-side.json"),
+        "known issue: the receipt verifies, although the log lacks its transfer"
+    );
+}
