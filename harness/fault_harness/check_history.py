@@ -3,7 +3,7 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -162,10 +162,12 @@ def check_loads(
     allows_unacknowledged: bool,
     jump_ranges: list[tuple[float, float]],
     report: Report,
+    stop_ranges: Sequence[tuple[float, float]] = (),
 ) -> None:
     """Checks each `load-NAME.json` from `bench load` against the length of its history.
 
-    Only ids whose time is in one of `jump_ranges` may expire.
+    Only ids whose time is in one of `jump_ranges` may expire, and only those in one of
+    `stop_ranges` may stay unknown.
     """
     for path in sorted(records.glob("load-*.json")):
         load = json.loads(path.read_text())
@@ -178,9 +180,10 @@ def check_loads(
             detail = f"{path.name} has {load['submitted']} transfers, its history {line_count}"
             report.add_violation("incomplete-record", detail)
         answered_count = load["acknowledged"]
-        for result in read_json_lines(history_path) if jump_ranges else ():
-            if result["status"] == "expired":
+        allowed_ranges = {"expired": jump_ranges, "unknown": stop_ranges}
+        for result in read_json_lines(history_path) if jump_ranges or stop_ranges else ():
+            if ranges := allowed_ranges.get(result["status"]):
                 seconds = get_creation_seconds(result["id"])
-                answered_count += any(first <= seconds <= last for first, last in jump_ranges)
+                answered_count += any(first <= seconds <= last for first, last in ranges)
         if answered_count != load["submitted"] and not allows_unacknowledged:
             report.add_violation("unacknowledged", f"{path.name} has {load['statuses']}")

@@ -23,7 +23,7 @@ from .environment_faults import (
 )
 from .probe import Probe
 from .processes import Processes
-from .records import Fault, HarnessError, PaymentPromise
+from .records import WIPE_QUORUM, Fault, HarnessError, PaymentPromise
 from .shims import install_clock_shim, install_disk_shim
 
 BACKUP_AGE_SECONDS = 4
@@ -69,6 +69,26 @@ def wipe_disks(processes: Processes, victims: list[int], rng: random.Random) -> 
         for index in victims:
             shutil.rmtree(processes.get_data_directory(index))
         yield
+
+
+@contextmanager
+def wipe_too_many_disks(
+    processes: Processes, victims: list[int], rng: random.Random
+) -> Iterator[None]:
+    """Expects the victims to abstain, then starts a generation that must keep every receipt."""
+    network = processes.network
+    with wipe_disks(processes, victims, rng):
+        pass
+    survivors = network.fetch_samples(network.list_validators(frozenset(victims)))
+    height = max(sample["durable_height"] for sample in survivors.values())
+    network.wait_until(victims, lambda s: s["durable_height"] >= height, f"at height {height}")
+    yield
+    for index, sample in network.fetch_samples(victims).items():
+        if sample["is_voting"]:
+            raise HarnessError(f"validator {index} votes although {len(victims)} lost their state")
+    processes.terminate_validators(network.list_validators())
+    network.install_generation()
+    processes.start_validators(network.list_validators())
 
 
 @contextmanager
@@ -181,6 +201,7 @@ FAULT_KINDS = {
     "corrupt": FaultKind(corrupt_disks, "tolerated"),
     "crash-loop": FaultKind(add_interrupted_starts(kill_processes), "all"),
     "interrupted-wipe": FaultKind(add_interrupted_starts(wipe_disks), "tolerated"),
+    WIPE_QUORUM: FaultKind(wipe_too_many_disks, "blocking"),
     "blocked-sync": FaultKind(block_syncs, "tolerated", install_disk_shim, "continue"),
     "blocked-sync-all": FaultKind(block_syncs, "all", install_disk_shim),
     "forget-peers": FaultKind(forget_peers, "all", install_proxy),
@@ -203,8 +224,10 @@ FAULT_KINDS = {
     **{f"clock-{name}": create_clock_fault(*step, False) for name, step in CLOCK_STEPS.items()},
     **{f"restart-{name}": create_clock_fault(*step, True) for name, step in CLOCK_STEPS.items()},
 }
-# A setup changes the whole run.
-DEFAULT_FAULTS = [name for name, kind in FAULT_KINDS.items() if not kind.setup]
+# A setup changes the whole run, and a new generation stops every client.
+DEFAULT_FAULTS = [
+    name for name, kind in FAULT_KINDS.items() if name != WIPE_QUORUM and not kind.setup
+]
 
 
 def inject_fault(

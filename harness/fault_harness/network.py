@@ -50,6 +50,15 @@ class Network:
         temporary_path.write_text(json.dumps(content))
         temporary_path.replace(path)
 
+    def install_generation(self) -> None:
+        """Moves the stopped validators, and the shared genesis file, to a new generation."""
+        command = [str(self.binary), "recover", "rehearse", "--directory", str(self.directory)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def count_generations(self) -> int:
+        """A client may stop only if this number has risen since its start."""
+        return len(json.loads((self.directory / "genesis.json").read_text()).get("generations", ()))
+
     def prepare_records(self, records: Path) -> None:
         records.mkdir(parents=True, exist_ok=True)
         shutil.copy(self.directory / "genesis.json", records)

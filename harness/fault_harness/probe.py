@@ -16,6 +16,7 @@ from typing import TextIO
 from .network import Network
 from .records import (
     FRESH_AMOUNTS,
+    GENERATION_ENDED,
     MAX_ID_LEAD_MS,
     RESUMPTION_LIMIT_SECONDS,
     STEPPED_AMOUNT,
@@ -107,8 +108,14 @@ class Probe:
             *("--id", transfer_id, "--amount", str(amount)),
             *("--timeout", str(SUBMIT_TIMEOUT_SECONDS)),
         ]
+        generation_count = self._network.count_generations()
         process = subprocess.run(command, capture_output=True, text=True, check=False)
         if not process.stdout:
+            if (
+                GENERATION_ENDED in process.stderr
+                and generation_count < self._network.count_generations()
+            ):
+                return self.submit_transfer(submission, validators)
             raise HarnessError(f"submit printed no result for {transfer_id}: {process.stderr}")
         answer = json.loads(process.stdout)
         # A conflict prints the other transfer's amount; the history holds the submitted one.

@@ -9,6 +9,9 @@ from typing import Any, Literal, NotRequired, TextIO, TypedDict
 
 MAX_EXAMPLES_PER_RULE = 5
 # How far an id's creation time may be ahead of both block time and the network clock.
+WIPE_QUORUM = "wipe-quorum"
+# In the error with which every command stops at a new generation.
+GENERATION_ENDED = "the generation ended"
 MAX_ID_LEAD_MS = 30_000
 MIN_STEP_BUDGET_MS = 30_000
 RESUMPTION_LIMIT_SECONDS = 60

@@ -145,8 +145,7 @@ def start_service_tasks(
     if has_python_client:
         from .python_probe import run_python_probe
 
-        directory = services.network.directory
-        tasks.append(pool.submit(run_python_probe, directory, services.records, stop))
+        tasks.append(pool.submit(run_python_probe, services.network, services.records, stop))
     return tasks
 
 
@@ -166,7 +165,7 @@ def run_load(
             *("--timeout", str(options.load_timeout_seconds)),
             *("--history", str(records / f"history-{number}.jsonl")),
         ]
-        report = records / f"load-{number}.json"
+        report, generation_count = records / f"load-{number}.json", network.count_generations()
         with (
             report.open("wb") as output,
             (records / "load.log").open("ab") as log,
@@ -177,7 +176,11 @@ def run_load(
                     process.kill()
                     return
         if report.stat().st_size == 0:
-            raise HarnessError("bench load printed no report; see load.log")
+            if generation_count == network.count_generations():
+                raise HarnessError("bench load printed no report; see load.log")
+            # The generation ended while the run waited for a ready network.
+            report.unlink()
+            continue
         if stop.is_set():
             return
 
@@ -215,5 +218,7 @@ def inject_faults(
             processes.check_running()
             # A recovering validator counts toward f, so the next fault has to wait for it.
             processes.network.wait_until_recovered(honest)
+            if services:
+                services.restart_outdated()
         for future in submissions:
             future.result()

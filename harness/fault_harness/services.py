@@ -7,12 +7,12 @@ import shutil
 import signal
 import subprocess
 from pathlib import Path
-from threading import Event, Lock
+from threading import Event, RLock
 from typing import Self
 
 from .collect import write_digests
 from .network import Network
-from .records import HarnessError
+from .records import GENERATION_ENDED, HarnessError
 
 GATEWAYS = ("gateway-0", "gateway-1")
 OBSERVER = "observer"
@@ -20,6 +20,7 @@ SERVICES = (*GATEWAYS, OBSERVER)
 # The ports after the last founder's that stay free for joiners.
 JOINER_PORT_COUNT = 9
 MAX_KILL_INTERVAL_SECONDS = 12
+STOP_TIMEOUT_SECONDS = 20
 
 
 class Services:
@@ -27,7 +28,8 @@ class Services:
         self.network = network
         self.records = records
         self._running: dict[str, subprocess.Popen[bytes]] = {}
-        self._lock = Lock()
+        self._generation_counts: dict[str, int] = {}
+        self._lock = RLock()
         last_port = network.create_http_connection(network.list_validators()[-1]).port
         self.ports = {
             name: port for port, name in enumerate(SERVICES, last_port + JOINER_PORT_COUNT + 1)
@@ -56,6 +58,7 @@ class Services:
 
     def _start_service(self, name: str) -> None:
         directory = self.network.directory
+        self._generation_counts[name] = self.network.count_generations()
         role = ["gateway", f"--key={directory / name}.key", f"--token-file={directory / 'token'}"]
         if name == OBSERVER:
             role = ["observe", f"--data-directory={directory / name}"]
@@ -68,9 +71,25 @@ class Services:
             self._running[name] = subprocess.Popen(["nohup", *command], stdout=log, stderr=log)
 
     def check_running(self) -> None:
-        for name, process in self._running.items():
-            if process.poll() is not None:
-                raise HarnessError(f"{name} exited with code {process.returncode}; see {name}.log")
+        with self._lock:
+            for name, process in self._running.items():
+                if process.poll() is not None and not self._is_outdated(name):
+                    raise HarnessError(
+                        f"{name} exited with code {process.returncode}; see {name}.log"
+                    )
+
+    def _is_outdated(self, name: str) -> bool:
+        return self._generation_counts[name] < self.network.count_generations()
+
+    def restart_outdated(self) -> None:
+        """Expects each service of an ended generation to stop by itself, and starts it again."""
+        with self._lock:
+            for name in filter(self._is_outdated, SERVICES):
+                code = self._running[name].wait(STOP_TIMEOUT_SECONDS)
+                last_line = (self.records / f"{name}.log").read_text().splitlines()[-1]
+                if code != 1 or GENERATION_ENDED not in last_line:
+                    raise HarnessError(f"{name} exited with code {code}: {last_line}")
+                self._start_service(name)
 
     def reload_node_lists(self) -> None:
         with self._lock:
