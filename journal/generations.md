@@ -26,7 +26,7 @@ Abandoned certificates stayed valid, so validators, clients, observers and payer
 | **A signed document whose hash is the signing domain** | Chosen. [The manual](../docs/recovery.md#why-it-is-safe) lists its rules, each with the naive variant that the simulator breaks. |
 
 The cost: moving more than f validators at once now needs the procedure, and every reader must install a file.
-The fault harness cannot run its clients across a generation, so its fault `wipe-quorum` became a test with `bench load` and `bench check`.
+The fault harness restarts its clients after `wipe-quorum`. All but `bench load` repeat what was pending.
 
 ## Decisions within it
 
@@ -42,7 +42,7 @@ One gap had to be closed: a vote could leave before a *downloaded* predecessor w
 **The kept block is certified.** A document could also have named a sequenced block without a certificate, which would spare `--catch-up-to`. But nobody could then check its digest offline.
 Certifying such blocks again in the new domain would void receipts that hostile members already hold.
 
-**Reports are unsigned.** Their proofs verify by themselves, and a member approves only a document with its own nonce. Whoever can forge a file in the channel can also delete it.
+**Reports were unsigned at first,** because whoever can forge a file in the channel can also delete it. That was [wrong](bugs/recovery-steps-trust-too-much.md): approvers see a deletion, but not a forgery.
 
 **An approver can raise its limit again.** If it never could, one hostile approver that falls silent would leave a member with an uncertified vote no way but to abandon it.
 So `install` repeats the check of `approve`, and only a member that has run it votes for the first block.

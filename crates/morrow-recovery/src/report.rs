@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 
 /// A member's report, with the proofs from which a generation is built.
 ///
-/// It needs no signature: the proofs verify by themselves, and a member approves only a generation
-/// that lists its own nonce.
+/// The proofs verify by themselves. The summary does not, so the channel also holds its signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Report {

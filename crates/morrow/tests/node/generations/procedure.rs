@@ -245,6 +245,26 @@ fn second_restore_of_one_backup_abandons_the_generation_of_the_first() {
     network.read_output(&observe);
 }
 
+#[test]
+fn vote_logs_that_are_newer_or_older_than_the_blocks_resume_in_a_generation() {
+    let mut network = TestNetwork::start(&[]);
+    network.write_receipt("kept.json");
+    network.back_up_founders();
+    network.write_receipt("lost.json");
+    network.stop_founders(Signal::TERM);
+    network.run_script(
+        "for path in validator-?; do (cd $path; mv backup/votes.log .; mv data/votes.log backup; rm -r data; mv backup data); done",
+    );
+    network.start_new_generation();
+    network.write_receipt("later.json");
+    network.stop_founders(Signal::TERM);
+    network.run_script("for path in validator-?; do mv $path/votes.log $path/data; done");
+    network.start_new_generation();
+    network.check_common_log();
+    let validity = ["kept.json", "lost.json", "later.json"].map(|it| network.is_receipt_valid(it));
+    assert_eq!(validity, [true, false, true]);
+}
+
 /// Hard links keep the creation times of the vote logs, as snapshots do.
 #[test]
 #[should_panic(expected = "known issue")]
