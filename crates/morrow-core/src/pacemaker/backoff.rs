@@ -15,9 +15,9 @@ use crate::io::DeltaPercent;
 /// The backoff doubles only up to this delay. While an honest validator is absent, hostile ones can
 /// fail every turn and claim to be slow, and their turns after its return then last this long.
 const MAX_DOUBLED_DELAY: DeltaPercent = DeltaPercent(400);
-/// Beyond that limit, or the delay that the slowest peer explains, a failure adds only this fraction.
-/// Blocks then still finalize if the round trips miss a cause of delay.
-const SLOW_GROWTH_DIVISOR: u32 = 16;
+/// Beyond that limit, or the delay that the slowest peer explains, the backoff grows by this fraction of
+/// the stall's duration. Blocks then still finalize if the round trips miss a cause of delay.
+const SLOW_GROWTH_DIVISOR: u32 = 32;
 
 /// The delay estimates that the measured round trips call for.
 #[derive(Clone, Copy)]
@@ -35,6 +35,7 @@ pub(super) struct Backoff {
     delay: Duration,
     /// The turns that have failed since the last success.
     failure_count: u32,
+    failed_at: Duration,
 }
 
 impl Backoff {
@@ -46,6 +47,7 @@ impl Backoff {
             max_delay: get_max_delay_estimate(network),
             delay: delay_bound,
             failure_count: 0,
+            failed_at: Duration::ZERO,
         }
     }
 
@@ -54,7 +56,8 @@ impl Backoff {
         self.delay
     }
 
-    pub fn record_failure(&mut self, measured: MeasuredDelays) {
+    pub fn record_failure(&mut self, now: Duration, measured: MeasuredDelays) {
+        let elapsed = now - std::mem::replace(&mut self.failed_at, now);
         self.failure_count = self.failure_count.saturating_add(1);
         if self.failure_count >= self.min_failure_count {
             // Hostile proposers reach the first step most often, so it is smaller.
@@ -64,10 +67,12 @@ impl Backoff {
             } else {
                 self.delay
             };
+            // One turn can span a whole outage.
+            let slow_step = (elapsed / SLOW_GROWTH_DIVISOR).min(self.delay / 4);
             self.delay = (self.delay + step)
                 .min(measured.slowest_peer)
                 .min(MAX_DOUBLED_DELAY.to_duration(self.delay_bound))
-                .max(self.delay + self.delay / SLOW_GROWTH_DIVISOR)
+                .max(self.delay + slow_step)
                 .min(self.max_delay);
         }
     }

@@ -439,7 +439,7 @@ impl Pacemaker {
                 }
                 TurnOutcome::Failed(accusation) => {
                     self.has_new_failure = true;
-                    self.backoff.record_failure(measured);
+                    self.backoff.record_failure(io.now, measured);
                     if let Some(accusation) = accusation {
                         self.skip_list.record_failure(io.now, accusation);
                     }

@@ -84,7 +84,7 @@ fn one_raised_estimate_fails_no_guarded_view() {
             cluster.run_until(|cluster| cluster.get_status(1).view == view);
             let timeouts_ms = [0, 1].map(|index| 300 + cluster.get_status(index).backoff_ms);
             assert!(
-                timeouts_ms[0] > 3 * timeouts_ms[1],
+                timeouts_ms[0] > 2 * timeouts_ms[1],
                 "timeouts_ms={timeouts_ms:?}"
             );
             let recovery_ms = measure_recovery_ms(&mut cluster);
@@ -95,6 +95,28 @@ fn one_raised_estimate_fails_no_guarded_view() {
             );
         }
     }
+}
+
+#[test]
+fn longest_estimate_does_not_delay_the_first_rank() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(4500);
+    cluster.set_filter(|_, _, _| false);
+    cluster.run_for(20);
+    (1..4).for_each(|from| claim_max_delay(&mut cluster, from, 0));
+    let view = cluster.get_status(0).view.plus(GUARD_AGE);
+    let nullification = cluster.certify(Subject::Nullify {
+        view: view.minus(1),
+    });
+    cluster.inject(1, 0, Message::Certificate(nullification));
+    cluster.run_for(200);
+    let close = Subject::Close { view, rank: 0 };
+    for from in 1..3 {
+        cluster.inject(from, 0, Message::Vote(cluster.sign_vote(from, close)));
+    }
+    cluster.run_for(20);
+    assert_eq!(cluster.get_status(0).delay_estimate_ms, 2000);
+    assert!(cluster.list_votes(0).contains(&close));
 }
 
 /// Cuts off validator 0 of 7 for 9 s, at 12 different views. Returns the times until the next block.
