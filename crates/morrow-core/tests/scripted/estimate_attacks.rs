@@ -1,9 +1,11 @@
 //! Hostile validators that steer the delay estimates of honest ones. Δ is 100 ms.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_core::GUARD_AGE;
-use morrow_types::{HealthClaim, Message, Subject};
+use morrow_types::{HealthClaim, Height, Message, Subject};
 
 use crate::cluster::Cluster;
 
@@ -119,15 +121,15 @@ fn longest_estimate_does_not_delay_the_first_rank() {
     assert!(cluster.list_votes(0).contains(&close));
 }
 
-/// Cuts off validator 0 of 7 for 9 s, at 12 different views. Returns the times until the next block.
-fn measure_recoveries_from_a_partition(victim_count: usize) -> Vec<u128> {
+/// Cuts off validator 0 of 7 for `outage_ms`, at 12 different views. Returns the times until the next block.
+fn measure_recoveries_from_a_partition(victim_count: usize, outage_ms: u64) -> Vec<u128> {
     let measure_recovery = |warmup_ms| {
         let mut cluster = Cluster::start_all(7);
         cluster.run_for(warmup_ms);
         start_outage(&mut cluster, victim_count, |from, to, _| {
             from == 0 || to == 0
         });
-        cluster.run_for(9000);
+        cluster.run_for(outage_ms);
         measure_recovery_ms(&mut cluster)
     };
     (4500..16_000).step_by(1000).map(measure_recovery).collect()
@@ -135,7 +137,7 @@ fn measure_recoveries_from_a_partition(victim_count: usize) -> Vec<u128> {
 
 #[test]
 fn block_follows_a_partition_with_failed_turns_within_five_seconds() {
-    let times_ms = measure_recoveries_from_a_partition(0);
+    let times_ms = measure_recoveries_from_a_partition(0, 9000);
     assert!(
         times_ms.iter().all(|time| *time < 5000),
         "times_ms={times_ms:?}"
@@ -144,9 +146,83 @@ fn block_follows_a_partition_with_failed_turns_within_five_seconds() {
 
 #[test]
 fn false_claim_during_a_partition_does_not_delay_the_recovery() {
-    let times_ms = measure_recoveries_from_a_partition(5);
+    let times_ms = measure_recoveries_from_a_partition(5, 9000);
     assert!(
         times_ms.iter().all(|time| *time < 5000),
         "times_ms={times_ms:?}"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_block_follows_a_minute_of_failed_turns_within_five_seconds() {
+    let times_ms = measure_recoveries_from_a_partition(0, 60_000);
+    assert!(
+        times_ms.iter().all(|time| *time < 5000),
+        "known issue: times_ms={times_ms:?}"
+    );
+}
+
+/// Validator 0 of 7 needs `sync_ms` for a sync, and two hostile ones vote only for their own blocks.
+/// Returns their share of the blocks of two minutes, in percent.
+fn measure_hostile_share(sync_ms: u64) -> usize {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(4500);
+    cluster.nodes[0].log_sync_time = Duration::from_millis(sync_ms);
+    let (quorum, mut hostile_digests) = (cluster.network.quorum, BTreeSet::new());
+    cluster.set_filter(move |from, to, message| match message {
+        Message::Propose { .. } | Message::Repropose { .. } if from < quorum => to < quorum,
+        _ if from < quorum => true,
+        Message::Propose { proposal, .. } => {
+            hostile_digests.insert(proposal.compute_digest());
+            true
+        }
+        Message::Certificate(certificate) => {
+            !matches!(certificate.subject, Subject::Finalize { .. })
+        }
+        Message::Vote(vote) => match vote.subject {
+            Subject::Notarize { proposal, .. }
+            | Subject::Finalize { proposal, .. }
+            | Subject::Endorse { proposal, .. } => hostile_digests.contains(&proposal),
+            _ => true,
+        },
+        _ => true,
+    });
+    let first_height = cluster.get_status(1).durable_height.0 + 1;
+    cluster.run_for(120_000);
+    let reader = &cluster.nodes[1].process.as_ref().unwrap().storage.reader;
+    let read_view = |height| {
+        reader
+            .read_header(Height(height))
+            .unwrap()
+            .unwrap()
+            .header
+            .view
+    };
+    let views = BTreeSet::from_iter((first_height..=reader.get_height().0).map(read_view));
+    let certified = cluster.list_certified(1);
+    let hostile_blocks = cluster.sent.iter().filter(|(from, _, message)| {
+        let Message::Propose { proposal, .. } = message else {
+            return false;
+        };
+        let (view, proposal) = (proposal.view, proposal.compute_digest());
+        *from >= quorum
+            && views.contains(&view)
+            && certified.contains(&Subject::Notarize { view, proposal })
+    });
+    100 * hostile_blocks.count() / views.len()
+}
+
+#[test]
+fn attackers_lead_under_half_of_the_blocks_beside_a_sync_of_three_delay_bounds() {
+    let percent = measure_hostile_share(300);
+    assert!((20..50).contains(&percent), "percent={percent}");
+}
+
+/// Each hostile block is quick, so it lowers the backoff that honest turns need.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_attackers_lead_under_half_of_the_blocks_beside_a_very_slow_validator() {
+    let percent = measure_hostile_share(1000);
+    assert!(percent < 50, "known issue: percent={percent}");
 }
