@@ -26,7 +26,7 @@ Abandoned certificates stayed valid, so validators, clients, observers and payer
 | **A signed document whose hash is the signing domain** | Chosen. [The manual](../docs/recovery.md#why-it-is-safe) lists its rules, each with the naive variant that the simulator breaks. |
 
 The cost: moving more than f validators at once now needs the procedure, and every reader must install a file.
-The fault harness restarts its clients after `wipe-quorum`. All but `bench load` repeat what was pending.
+The fault harness restarts its clients after `wipe-quorum`. Each repeats what was pending. Excusing those transfers instead left 4,200 of 4,500 without an outcome.
 
 ## Decisions within it
 

@@ -8,13 +8,7 @@ from typing import NamedTuple
 from .check_gateway import check_gateway
 from .check_history import check_history, check_loads
 from .check_liveness import check_liveness, check_readiness, merge_samples
-from .check_payments import (
-    check_expiry,
-    check_outcomes,
-    check_payments,
-    list_jump_ranges,
-    list_stop_ranges,
-)
+from .check_payments import check_expiry, check_outcomes, check_payments, list_jump_ranges
 from .check_signals import check_retained_blocks, check_signals
 from .check_validators import (
     check_agreement,
@@ -91,8 +85,7 @@ def check_clients(
     block_times = list_block_times(merge_samples(samples), len(headers))
     clock_bounds = bound_network_clocks(block_times, faults)
     check_history(records, clock_bounds, bool(options.byzantine), report)
-    jump_ranges, stop_ranges = list_jump_ranges(faults, genesis), list_stop_ranges(faults)
-    check_loads(records, options.allows_unacknowledged, jump_ranges, report, stop_ranges)
+    check_loads(records, options.allows_unacknowledged, list_jump_ranges(faults, genesis), report)
     paths = records.glob("history-probe*.jsonl")
     probe_results = [result for path in paths for result in read_json_lines(path)]
     check_payments(probe_results, faults, report)

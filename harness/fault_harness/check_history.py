@@ -3,7 +3,7 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -157,17 +157,27 @@ def check_history(
     report.figures["results"] = dict(statuses)
 
 
+def count_resolved_results(history_path: Path) -> int:
+    """Counts the unknown results in `history_path` that another history has acknowledged."""
+
+    def iter_keys(results: Iterable[Result], status: str) -> Iterator[bytes]:
+        return (create_key(r["sender"], r["id"]) for r in results if r["status"] == status)
+
+    unknown = set(iter_keys(read_json_lines(history_path), "unknown"))
+    all_results = read_results(history_path.parent, HEX_DIGITS)
+    return len(unknown.intersection(iter_keys(all_results, "acknowledged")))
+
+
 def check_loads(
     records: Path,
     allows_unacknowledged: bool,
     jump_ranges: list[tuple[float, float]],
     report: Report,
-    stop_ranges: Sequence[tuple[float, float]] = (),
 ) -> None:
     """Checks each `load-NAME.json` from `bench load` against the length of its history.
 
-    Only ids whose time is in one of `jump_ranges` may expire, and only those in one of
-    `stop_ranges` may stay unknown.
+    Only ids whose time is in one of `jump_ranges` may expire. An unknown result needs a receipt
+    in another run.
     """
     for path in sorted(records.glob("load-*.json")):
         load = json.loads(path.read_text())
@@ -180,10 +190,11 @@ def check_loads(
             detail = f"{path.name} has {load['submitted']} transfers, its history {line_count}"
             report.add_violation("incomplete-record", detail)
         answered_count = load["acknowledged"]
-        allowed_ranges = {"expired": jump_ranges, "unknown": stop_ranges}
-        for result in read_json_lines(history_path) if jump_ranges or stop_ranges else ():
-            if ranges := allowed_ranges.get(result["status"]):
+        for result in read_json_lines(history_path) if jump_ranges else ():
+            if result["status"] == "expired":
                 seconds = get_creation_seconds(result["id"])
-                answered_count += any(first <= seconds <= last for first, last in ranges)
-        if answered_count != load["submitted"] and not allows_unacknowledged:
+                answered_count += any(first <= seconds <= last for first, last in jump_ranges)
+        if answered_count == load["submitted"] or allows_unacknowledged:
+            continue
+        if answered_count + count_resolved_results(history_path) != load["submitted"]:
             report.add_violation("unacknowledged", f"{path.name} has {load['statuses']}")

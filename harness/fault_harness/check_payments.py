@@ -6,15 +6,12 @@ from .records import (
     FRESH_AMOUNTS,
     RESUMPTION_LIMIT_SECONDS,
     STEPPED_AMOUNT,
-    WIPE_QUORUM,
     Fault,
     Genesis,
     Report,
     Result,
     get_creation_seconds,
 )
-
-MAX_IN_FLIGHT_SECONDS = 5
 
 
 def find_first_receipt(
@@ -83,15 +80,6 @@ def list_jump_ranges(faults: list[Fault], genesis: Genesis) -> list[tuple[float,
         )
         for fault in faults
         if get_restart_offset([fault], float("inf")) * 1000 > genesis.step_budget_ms
-    ]
-
-
-def list_stop_ranges(faults: list[Fault]) -> list[tuple[float, float]]:
-    """Returns the id times, in seconds, of transfers that are pending when a generation ends."""
-    return [
-        (fault["start"] - MAX_IN_FLIGHT_SECONDS, fault["end"] + RESUMPTION_LIMIT_SECONDS)
-        for fault in faults
-        if fault["name"] == WIPE_QUORUM
     ]
 
 

@@ -23,7 +23,7 @@ from .monitor import monitor_network
 from .network import POLL_INTERVAL_SECONDS, Network
 from .probe import open_probe, probe_network
 from .processes import Processes, create_network
-from .records import Fault, HarnessError, Report, write_json_line
+from .records import WIPE_QUORUM, Fault, HarnessError, Report, write_json_line
 from .rolling_wipe import ROLLING_WIPE, SLOW_CATCH_UP_SETTING, wipe_in_turn
 from .services import Services
 
@@ -154,15 +154,23 @@ def run_load(
 ) -> None:
     """Runs `bench load`, and repeats it until `stop` is set, so that every fault meets load.
 
-    `abort` kills the current run.
+    `abort` kills the current run. One that a new generation stops is repeated with the same ids.
     """
+    id_flags: list[str] = []
+    is_repeat = False
     for number in count():
+        if WIPE_QUORUM in options.fault_names and not is_repeat:
+            id_flags = [
+                f"--seed={random.getrandbits(63)}",
+                f"--id-time-ms={time.time_ns() // 10**6}",
+            ]
         command = [
             *(str(network.binary), "bench", "load", "--directory", str(network.directory)),
             *("--rate", str(options.rate), "--duration", str(options.duration_seconds)),
             *("--retry-fraction", str(options.retry_fraction), "--json"),
             *("--memo-bytes", str(options.memo_bytes)),
             *("--timeout", str(options.load_timeout_seconds)),
+            *id_flags,
             *("--history", str(records / f"history-{number}.jsonl")),
         ]
         report, generation_count = records / f"load-{number}.json", network.count_generations()
@@ -175,13 +183,13 @@ def run_load(
                 if abort.wait(POLL_INTERVAL_SECONDS):
                     process.kill()
                     return
+        is_repeat = generation_count < network.count_generations()
         if report.stat().st_size == 0:
-            if generation_count == network.count_generations():
+            if not is_repeat:
                 raise HarnessError("bench load printed no report; see load.log")
             # The generation ended while the run waited for a ready network.
             report.unlink()
-            continue
-        if stop.is_set():
+        if stop.is_set() and not is_repeat:
             return
 
 

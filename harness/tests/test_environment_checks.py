@@ -6,7 +6,7 @@ from tempfile import TemporaryDirectory
 from unittest.mock import Mock
 
 from fault_harness.check_history import check_loads
-from fault_harness.check_payments import check_expiry, list_jump_ranges, list_stop_ranges
+from fault_harness.check_payments import check_expiry, list_jump_ranges
 from fault_harness.probe import create_id
 from fault_harness.records import FRESH_AMOUNTS, STEPPED_AMOUNT, Block, Fault, Report, Result
 
@@ -101,23 +101,21 @@ class ClockTest(FaultTest):
             check_expiry([result], faults, genesis, report)
             self.assertEqual(set(report.violations), expected)
 
-    def test_only_the_end_of_a_generation_excuses_an_unknown_transfer(self) -> None:
+    def test_unknown_transfer_needs_a_receipt_in_another_run(self) -> None:
         load = dict.fromkeys(("acknowledged", "scheduled_retries", "latency_ms", "statuses"), 0)
-        for name, status, seconds, is_excused in [
-            ("wipe-quorum", "unknown", 21, True),
-            ("wipe-quorum", "unknown", 10, False),
-            ("wipe-quorum", "unknown", 90, False),
-            ("wipe-quorum", "expired", 21, False),
-            ("kill-quorum", "unknown", 21, False),
+        result = Result(sender=SENDER, id=create_id(START_MS), amount=1, status="unknown")
+        for changes, expected in [
+            ({"status": "acknowledged"}, []),
+            ({"status": "acknowledged", "id": create_id(START_MS)}, ["unacknowledged"]),
+            ({"status": "expired"}, ["unacknowledged"]),
         ]:
-            fault = Fault(name=name, validators=[0, 1], start=START + 20, end=START + 25)
-            transfer_id, report = create_id((START + seconds) * 1000), Report()
-            result = Result(sender=SENDER, id=transfer_id, amount=1, status=status)
+            report = Report()
             with TemporaryDirectory() as directory:
                 Path(directory, "load-0.json").write_text(json.dumps({**load, "submitted": 1}))
                 Path(directory, "history-0.jsonl").write_text(json.dumps(result) + "\n")
-                check_loads(Path(directory), False, [], report, list_stop_ranges([fault]))
-            self.assertEqual(list(report.violations), [] if is_excused else ["unacknowledged"])
+                Path(directory, "history-1.jsonl").write_text(json.dumps({**result, **changes}))
+                check_loads(Path(directory), False, [], report)
+            self.assertEqual(list(report.violations), expected)
 
     def test_detects_pruning_unless_validator_is_fetching(self) -> None:
         sample = self.record.samples[1][20]

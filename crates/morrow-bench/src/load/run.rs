@@ -49,6 +49,8 @@ pub struct LoadConfig {
     pub slowest_count: usize,
     /// The start, as the time since the Unix epoch. `None` starts once the network is ready.
     pub start_at: Option<Duration>,
+    /// The Unix time of an id at offset 0. `None` takes the start.
+    pub id_time_ms: Option<u64>,
     /// How long to wait for a quorum of ready validators.
     pub ready_timeout: Duration,
     /// How far ahead of the schedule to sign.
@@ -125,7 +127,8 @@ async fn run_schedule(
         |unix_ms| began_at + Duration::from_millis(unix_ms).saturating_sub(since_epoch);
     let earliest_start = get_instant(start_unix_ms);
     let presign = lead_time.max(config.presign);
-    let signer = Signer::new(*clients[0].get_network(), config.seed, start_unix_ms);
+    let id_time_ms = config.id_time_ms.unwrap_or(start_unix_ms);
+    let signer = Signer::new(*clients[0].get_network(), config.seed, id_time_ms);
     let (set_block_time, expiry) = (signer.create_block_time_setter(), Arc::new(Notify::new()));
     set_block_time(block_time_ms, Duration::ZERO);
     // The ids keep their times, so a later start uses up that much of their lifetime.

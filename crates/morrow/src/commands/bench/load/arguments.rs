@@ -97,6 +97,9 @@ pub struct Arguments {
     /// The start of the schedule in Unix seconds, even if the network is not ready [default: once the network is ready]
     #[arg(long, value_name = "UNIX_SECONDS", help_heading = "Several machines")]
     pub start_at: Option<u32>,
+    /// The Unix time from which ids count. With the same --seed, a run repeats an interrupted one's transfers [default: the start]
+    #[arg(long, value_name = "MS", requires = "seed", value_parser = value_parser!(u64).range(..1 << 47))]
+    pub id_time_ms: Option<u64>,
     /// How far ahead of the schedule to sign. Memory grows with it
     #[arg(long, value_name = "SECONDS", default_value_t = 2, help_heading = "Several machines", value_parser = value_parser!(u32).range(1..))]
     pub presign: u32,

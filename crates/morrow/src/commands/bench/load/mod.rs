@@ -116,6 +116,7 @@ pub fn measure_load(arguments: &Arguments) -> Result<Report> {
         allows_failover: !arguments.no_failover,
         slowest_count: arguments.slowest as usize,
         start_at: arguments.start_at.map(to_duration),
+        id_time_ms: arguments.id_time_ms,
         ready_timeout: to_duration(arguments.ready_timeout),
         presign: to_duration(arguments.presign),
         warmup: to_duration(arguments.warmup),
