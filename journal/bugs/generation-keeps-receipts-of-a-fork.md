@@ -1,6 +1,6 @@
 # A generation does not void the receipts of the other side of a fork
 
-Three of four validators are rolled back to snapshots without `--recover`, and certify other blocks at the same heights. A later generation keeps one side.
+A quorum of validators is rolled back to snapshots without `--recover`, and certifies other blocks at the same heights. A later generation keeps one side.
 Receipts of the other side still verify up to the kept height. `known_issue_generation_voids_the_receipts_of_the_other_side_of_a_fork` shows it on real processes.
 It needs more than f undeclared rollbacks, so it is outside the assumptions.
 

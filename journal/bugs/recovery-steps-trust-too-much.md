@@ -10,6 +10,7 @@ Earlier tests shared one genesis file and mostly used `rehearse`, which takes ea
 | The proposer edits the heights of the only current member. | Approvers read `height 0` in place of `ABANDONS`. | Reports were unsigned. | The identity key signs each. |
 | The proposer names the configuration from before a change of parameters. | Members approved, and the description shows no parameters. | It equals the configuration of their shares. | That counts only if its key differs from the kept one. |
 | The proposer widens the segments of a 0.4.0 log. | Members approved bounds that admit abandoned blocks. | They checked only for inclusion. | They require their own bounds. |
+| One report comes from the other side of a fork, which has its own handover into the kept epoch. | Members approved the configuration of that handover. | Only its epoch was compared. | Holders of the kept block vote on it, and approvers compare it with their own. |
 | `propose` is repeated after two installations. | The others could not install, and no quorum started. | The new time made a new id, and replaced the only document. | An approved proposal stays. |
 | `prepare` is repeated after `install`. | It ended the member's voting in the new generation. | Nothing tied the command to one recovery. | It refuses the channel of an installed generation. |
 | Validators restart with the new genesis file before `install`. | `install` succeeded, but nobody could vote, and `/readyz` named no cause. | The start discarded the nonce. | A start accepts a generation that abandons none of its blocks. |

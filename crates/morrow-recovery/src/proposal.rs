@@ -107,10 +107,19 @@ fn choose_kept_report<'a>(
     }
 }
 
-/// Returns the handover into the epoch of `header`.
+/// Returns the handover into the epoch of `header`. After a fork, or a recovery of release 0.4.0, an
+/// epoch can have several, so the reports that end with `header` vote on it.
 fn find_handover(reports: &[&Report], header: &LogHeader) -> Option<Arc<Handover>> {
-    let mut handovers = reports.iter().filter_map(|it| it.handover.clone());
-    handovers.find(|it| it.get_epoch() == header.view.get_epoch())
+    let count_votes = |handover: &Arc<Handover>| {
+        (reports.iter())
+            .filter(|it| it.get_last_header() == Some(header))
+            .filter_map(|it| it.handover.as_ref())
+            .filter(|it| it.certified == handover.certified)
+            .count()
+    };
+    (reports.iter().filter_map(|it| it.handover.clone()))
+        .filter(|it| it.get_epoch() == header.view.get_epoch())
+        .max_by_key(count_votes)
 }
 
 /// No certificate covers the segments, so the reports that end with the block of `kept` vote on them.

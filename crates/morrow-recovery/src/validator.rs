@@ -5,8 +5,8 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_storage::{Disk, Opened, Options, UnopenedDirectory};
 use morrow_types::{
-    Configuration, EpochRecord, Generation, GenerationEnd, Genesis, Height, LogHeader, LogRecord,
-    LogVerifier, MemberId, MemberReport, Network,
+    Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis, Height,
+    LogHeader, LogRecord, LogVerifier, MemberId, MemberReport, Network,
 };
 
 use crate::proposal::{create_successor, get_default_configuration, is_replaced_key};
@@ -135,8 +135,8 @@ impl<'a> StoppedValidator<'a> {
             .filter(|report| Some(report.nonce) == end.nonce)
             .ok_or(RecoveryError::UnlistedReport)?;
         self.check_time(generation, end.prepared_ms, now_ms)?;
-        self.check_configuration(generation, consent)?;
         self.check_consent(generation, consent)?;
+        self.check_configuration(generation, consent)?;
         // Unless the operator abandons them, the validator has no votes above the new limit.
         let kept_height = generation.get_kept_height();
         end.max_height = kept_height.max(self.get_voted_height());
@@ -247,6 +247,13 @@ impl<'a> StoppedValidator<'a> {
         let next = &*generation.configuration;
         if is_replaced_key(self.genesis, next.threshold.get_group_key()) {
             return Err(RecoveryError::ReplacedKey);
+        }
+        let stored_handovers = EpochRecord::list_handovers(&self.storage.restored.epochs);
+        if let Some(kept) = &generation.kept_handover
+            && (stored_handovers.iter())
+                .any(|it| it.get_epoch() == kept.get_epoch() && it.certified != kept.certified)
+        {
+            return Err(GenerationError::InvalidField("kept_handover").into());
         }
         let default = get_default_configuration(self.genesis, generation.kept_handover.as_deref());
         // A share's configuration lacks the changes of parameters that have kept its key.

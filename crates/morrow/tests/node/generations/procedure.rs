@@ -62,6 +62,15 @@ impl TestNetwork {
         genesis["trust"].as_array().unwrap().last().unwrap().clone()
     }
 
+    /// Snapshots the stopped founders. A hard link keeps the creation time of each vote log.
+    fn take_snapshots(&self) {
+        self.run_script("for id in 0 1 2 3; do cp -a validator-$id $id; mv $id/data/votes.log $id.log; ln validator-$id/data/votes.log $id/data; done");
+    }
+
+    fn restore_snapshots(&self) {
+        self.run_script("for id in 0 1 2 3; do cat $id.log > $id/data/votes.log; rm -r validator-$id; mv $id validator-$id; done");
+    }
+
     /// Applies `edit` to the proposal. Returns its description and its id.
     fn forge_proposal(&self, edit: impl FnOnce(&mut serde_json::Value)) -> (String, String) {
         let mut generation = self.read_json_file("channel/generation.json");
@@ -265,18 +274,63 @@ fn vote_logs_that_are_newer_or_older_than_the_blocks_resume_in_a_generation() {
     assert_eq!(validity, [true, false, true]);
 }
 
-/// Hard links keep the creation times of the vote logs, as snapshots do.
+/// A log with a recovery of release 0.4.0 can also have two handovers into one epoch.
+#[test]
+fn generation_takes_no_handover_from_the_other_side_of_a_fork() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_founders(Signal::TERM);
+    network.take_snapshots();
+    network.start_validators(0..4);
+    network.change_parameters("other-change");
+    network.stop_founders(Signal::TERM);
+    network.run_steps("prepare", 0..1);
+    let other_report = network.read_json_file("channel/report-0.json");
+    network.restore_snapshots();
+    network.start_validators(0..4);
+    network.change_parameters("kept-change");
+    network.stop_founders(Signal::TERM);
+
+    network.prepare_at_common_height(0..4);
+    network.write_file("channel/report-0.json", other_report.to_string());
+    network.propose_generation("");
+    let mut handover = other_report["handover"].clone();
+    let (_, id) =
+        network.forge_proposal(|it| std::mem::swap(&mut it["kept_handover"], &mut handover));
+    network.assert_step_failure(&format!("approve --id {id}"), 1, "kept_handover");
+    assert!(handover == network.read_json_file("channel/report-1.json")["handover"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_reader_of_an_abandoned_epoch_stops_at_the_new_generation() {
+    let mut network = TestNetwork::start(&[]);
+    network.back_up_founders();
+    network.read_output("reconfigure rehearse --directory .");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.run_script("mkdir reader; cp genesis.json nodes.json reader");
+    network.read_output("genesis update --directory reader");
+    network.stop_founders(Signal::TERM);
+    network.restore_data("0-3");
+    network.start_new_generation();
+    let output = network.run_client("genesis update --directory reader");
+    assert!(!output.status.success());
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        error.contains("the generation ended"),
+        "known issue: {error}"
+    );
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_generation_voids_the_receipts_of_the_other_side_of_a_fork() {
     let mut network = TestNetwork::start(&[]);
     network.stop_founders(Signal::TERM);
-    network.run_script("for id in 0 1 2; do cp -a validator-$id $id; ln -f validator-$id/data/votes.log $id/data; done");
-    network.run_script("for id in 0 1 2; do cp $id/data/votes.log $id.log; done");
-    network.start_validators(0..3);
+    network.take_snapshots();
+    network.start_validators(0..4);
     let height = network.write_receipt("other-side.json");
-    (0..3).for_each(|id| _ = network.stop_validator(id, Signal::TERM));
-    network.run_script("for id in 0 1 2; do cat $id.log > $id/data/votes.log; rm -r validator-$id; mv $id validator-$id; done");
+    network.stop_founders(Signal::TERM);
+    network.restore_snapshots();
     network.start_validators(0..4);
     network.read_blocks(0, height);
     network.stop_founders(Signal::TERM);

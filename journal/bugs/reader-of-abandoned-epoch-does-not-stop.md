@@ -1,0 +1,13 @@
+# A reader of an abandoned epoch does not stop at the new generation
+
+A reader stores the key of epoch 1, and exits. The validators are restored to epoch 0, and start a generation. A new `submit` then waited for its whole timeout,
+and ended as `unknown`. It returned no lost receipt. A `follow` and an observer that had kept running stopped at once.
+
+Only a quorum of the latest admins that a reader knows may stop it. Its files hold that epoch's key, but not its admins, and no node serves the abandoned handover.
+
+Errors now name the generation that nodes report, but the reader still does not stop. These options were examined by argument only:
+
+| Option | Result |
+|---|---|
+| Fall back to the admins of an earlier epoch | Retired admins could then stop every reader. |
+| Store the admin keys with the trust table | It should work, but changes genesis files, state files and both clients. |
