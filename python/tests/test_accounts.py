@@ -44,8 +44,7 @@ def test_large_amount_is_read_as_a_number_and_survives_a_parser_with_doubles() -
 @pytest.mark.parametrize("is_old", [True, False])
 def test_cutover_gives_each_id_to_one_key(tmp_path: Path, is_old: bool) -> None:
     network, path = Network.load(FIXTURES / "genesis.json"), tmp_path / "bank.key"
-    cutover_ms = 1000 + network.parameters.transfer_lifetime_ms
-    link = {"public_key": "ab" * 32, "cutover_ms": cutover_ms}
+    link = {"public_key": "ab" * 32, "cutover_ms": 1000}
     rotation = {
         "predecessors": [] if is_old else [{**link, "key_file": "a", "state_file": "b"}],
         "successor": link if is_old else None,
@@ -60,6 +59,6 @@ def test_cutover_gives_each_id_to_one_key(tmp_path: Path, is_old: bool) -> None:
             network, receiver=bytes(32), amount=1, currency="EUR", transfer_id=transfer_id
         )
 
-    sign_at(999 if is_old else 1000)
+    sign_at(30_999 if is_old else 31_000)
     with pytest.raises(MorrowError, match="cutover"):
-        sign_at(1000 if is_old else 999)
+        sign_at(31_000 if is_old else 30_999)

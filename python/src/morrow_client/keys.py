@@ -13,6 +13,9 @@ from .errors import FormatError, MorrowError
 from .network import Network
 from .transfer import Transfer, TransferFields, generate_transfer_id, normalize_currency
 
+# An id becomes valid this long before its own time.
+_MAX_ID_LEAD_MS = 30_000
+
 
 class SigningKey:
     """An Ed25519 key. Python cannot erase it from memory; an HSM avoids that."""
@@ -21,8 +24,8 @@ class SigningKey:
         """`seed` is the 32-byte secret of RFC 8032."""
         self._seed = check_bytes("seed", seed, 32)
         self.public_key = _ed25519.derive_public_key(seed)
-        # The last valid times of the ids that this key signs, and no predecessor or successor.
-        self._id_end_times_ms = range(2**64)
+        # The first valid times of the ids that this key signs, and no predecessor or successor.
+        self._id_start_times_ms = range(2**64)
 
     @classmethod
     def generate(cls) -> Self:
@@ -41,7 +44,7 @@ class SigningKey:
             raise FormatError(f"public_key does not match secret_key in {path}")
         if record.has_field("rotation"):
             rotation = record.get_record("rotation", "predecessors", "successor")
-            key._id_end_times_ms = _read_cutovers(rotation)
+            key._id_start_times_ms = _read_cutovers(rotation)
         return key
 
     def sign_transfer(
@@ -61,9 +64,9 @@ class SigningKey:
             transfer_id = generate_transfer_id(max(network.verified_time.timestamp_ms, now_ms))
         currency = normalize_currency(currency)
         fields = TransferFields(transfer_id, self.public_key, receiver, amount, currency, memo)
-        last_ms = fields.created_ms + network.parameters.transfer_lifetime_ms
-        if last_ms not in self._id_end_times_ms:
-            raise MorrowError(f"id {transfer_id} expires on the other side of the key's cutover")
+        first_ms = max(0, fields.created_ms - _MAX_ID_LEAD_MS)
+        if first_ms not in self._id_start_times_ms:
+            raise MorrowError(f"id {transfer_id} becomes valid on the other side of the cutover")
         return Transfer(fields, _ed25519.sign_message(self._seed, fields.get_signed_bytes(network)))
 
 

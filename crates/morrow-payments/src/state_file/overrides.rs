@@ -64,11 +64,10 @@ impl StateFile {
     }
 
     /// Lets later files have rows that equal those of the unfinished file that was made at `created`,
-    /// on the user's word that none of them is a rerun of it.
-    pub async fn abandon_file(&self, created: Timestamp) -> Result<()> {
-        let was_unfinished = self.execute(move |tables| Ok(tables.abandon_file(created)));
-        (was_unfinished.await?.then_some(()))
-            .with_context(|| format!("no unfinished file was created at {created}"))
+    /// on the user's word that none of them is a rerun of it. Returns whether that file was unfinished.
+    pub async fn abandon_file(&self, created: Timestamp) -> Result<bool> {
+        self.execute(move |tables| Ok(tables.abandon_file(created)))
+            .await
     }
 
     async fn lift_condition(&self, expected: BlockingCondition) -> Result<()> {

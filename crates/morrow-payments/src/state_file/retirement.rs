@@ -4,8 +4,9 @@ use anyhow::{Result, anyhow};
 use morrow_crypto::PublicKey;
 
 use super::{StateFile, Tables};
-use crate::Timestamp;
+use crate::decision::find_state;
 use crate::rotation::Retirement;
+use crate::{LostPayment, Reference, ReferenceState, Timestamp};
 
 impl StateFile {
     /// Ends the key's payments at the first possible time from `earliest` on, and returns that time.
@@ -43,6 +44,27 @@ impl StateFile {
                 .retirement
                 .take_if(|it| it.successor.is_none());
             Ok(())
+        })
+        .await
+    }
+
+    /// Returns those of another key's `payments` whose references this key has not paid.
+    pub async fn filter_repaid_payments(
+        &self,
+        payments: Vec<LostPayment>,
+    ) -> Result<Vec<LostPayment>> {
+        self.execute(move |tables| {
+            let mut unpaid = Vec::new();
+            for payment in payments {
+                let state = match payment.reference.as_deref() {
+                    Some(text) => find_state(tables, &Reference(text.into()))?,
+                    None => None,
+                };
+                if !matches!(state, Some(ReferenceState::Paid(_))) {
+                    unpaid.push(payment);
+                }
+            }
+            Ok(unpaid)
         })
         .await
     }

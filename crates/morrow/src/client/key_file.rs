@@ -53,21 +53,24 @@ pub struct SuccessorLink {
 
 impl Rotation {
     /// Lets exactly one key of a rotation sign a user's own `id`, so that a retry cannot pay under both.
+    ///
+    /// The old key may have signed any id that is valid before the cutover while its key file still
+    /// lacked that time. No state file records such an id, so the successor must not sign it.
     pub fn check_id(&self, network: &Network, id: TransferId) -> Result<()> {
-        let last_ms = *network.get_id_range(id.get_created_ms()).end();
-        if let Some(link) = self.successor.filter(|link| last_ms >= link.cutover_ms) {
+        let first_ms = *network.get_id_range(id.get_created_ms()).start();
+        if let Some(link) = self.successor.filter(|link| first_ms >= link.cutover_ms) {
             bail!(
-                "id {id} is still valid when the key has been replaced, so only its successor {} signs it",
+                "id {id} becomes valid after the key has been replaced, so only its successor {} signs it",
                 link.public_key
             );
         }
         if let Some(link) = self
             .predecessors
             .iter()
-            .find(|link| last_ms < link.cutover_ms)
+            .find(|link| first_ms < link.cutover_ms)
         {
             bail!(
-                "id {id} expires before the cutover, so only the predecessor {} signs it",
+                "id {id} is valid before the cutover, so only the predecessor {} signs it",
                 link.public_key
             );
         }

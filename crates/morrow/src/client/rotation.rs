@@ -1,8 +1,10 @@
 //! Links a new key to the keys that it replaces, and opens their state files.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use morrow_client::get_unix_ms;
 use morrow_crypto::PublicKey;
 use morrow_payments::{Predecessor, StateFile, Timestamp};
 use morrow_types::Genesis;
@@ -35,8 +37,8 @@ pub async fn open_predecessors(key: &AccountKey, genesis: &Genesis) -> Result<Ve
 
 /// Returns each direct predecessor with the path of its state file and its cutover.
 fn read_predecessor_keys(successor: &AccountKey) -> Result<Vec<(AccountKey, PathBuf, Timestamp)>> {
-    let directory = successor.path.with_file_name("");
     let read_key = |link: &PredecessorLink| {
+        let directory = successor.path.canonicalize()?.with_file_name("");
         let key = AccountKey::read_file(&directory.join(&link.key_file))?;
         let expected = SuccessorLink {
             public_key: successor.get_public_key(),
@@ -72,6 +74,19 @@ pub struct RetiringKey {
     state_path: PathBuf,
     state_file: StateFile,
     cutover: Timestamp,
+    _lock: File,
+}
+
+/// Keeps a concurrent rotation from overwriting the successor in the key file at `key_path`. That file
+/// cannot hold the lock, because each update replaces it.
+fn lock_key_file(key_path: &Path) -> Result<File> {
+    let lock_file = File::create(key_path.canonicalize()?.with_added_extension("lock"))?;
+    match lock_file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("it is already being replaced, by another command or another --predecessor")
+        }
+        result => Ok(result.map(|()| lock_file)?),
+    }
 }
 
 impl RetiringKey {
@@ -81,7 +96,12 @@ impl RetiringKey {
         genesis: &Genesis,
         earliest: Timestamp,
     ) -> Result<Self> {
+        let lock = lock_key_file(key_path)
+            .with_context(|| format!("cannot update {}", key_path.display()))?;
         let key = AccountKey::read_file(key_path)?;
+        // The key may have signed ids until now, and its own predecessors may until their cutovers.
+        let cutovers = key.rotation.predecessors.iter().map(|link| link.cutover_ms);
+        let earliest = earliest.max(Timestamp(cutovers.fold(get_unix_ms(), u64::max)));
         let state_path = state_path
             .cloned()
             .unwrap_or_else(|| get_state_path(key_path));
@@ -101,6 +121,7 @@ impl RetiringKey {
             state_path,
             state_file,
             cutover,
+            _lock: lock,
         })
     }
 

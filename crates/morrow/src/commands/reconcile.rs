@@ -1,9 +1,10 @@
 //! `morrow reconcile`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::Digest;
@@ -17,6 +18,7 @@ use crate::client::account::AccountArguments;
 use crate::client::archive_file::ArchiveFile;
 use crate::client::connection::ConnectionArguments;
 use crate::client::result::read_receipt_file;
+use crate::client::rotation::open_predecessors;
 use crate::client::run_async;
 use crate::output::{print_json, print_line};
 
@@ -82,6 +84,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     run_async(1, async {
         morrow_payments::yield_to_services()?;
         let account = &arguments.account;
+        let predecessors = open_predecessors(&key, &arguments.connection.load_genesis()?.0).await?;
         let state_file = match arguments.adopt_state {
             Some(network_id) => account.adopt_state_file(&key, &network, network_id).await?,
             None => account.open_state_file(&key, &arguments.connection).await?,
@@ -93,8 +96,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         if let Some(first_id) = arguments.ignore_unknown_ids {
             state_file.ignore_unknown_ids(first_id).await?;
         }
+        let mut state_files = vec![&state_file];
+        state_files.extend(predecessors.iter().map(|it| &it.state_file));
         for created in &arguments.abandon_file {
-            state_file.abandon_file(*created).await?;
+            abandon_file(&state_files, *created).await?;
         }
         if archive.is_empty()
             && receipt.is_empty()
@@ -107,7 +112,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .connect(ClientConfig::default())
                 .await?;
             read_log(&client, &state_file, arguments.skip_pruned.map(Height)).await?;
-            return print_summary(&state_file, arguments.json).await;
+            for predecessor in &state_files[1..] {
+                (read_log(&client, predecessor, None).await)
+                    .with_context(|| format!("for the predecessor {}", predecessor.get_sender()))?;
+            }
+            return print_summary(&state_files, arguments.json).await;
         }
         import_archives(&state_file, archive, &verifier).await?;
         for path in receipt {
@@ -127,8 +136,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .map(|reference| state_file.confirm_spelling(reference.clone()));
         let results = [join_all(removals).await, join_all(confirmations).await];
         results.into_iter().flatten().collect::<Result<()>>()?;
-        print_summary(&state_file, arguments.json).await
+        print_summary(&state_files, arguments.json).await
     })
+}
+
+/// A file that was interrupted around a cutover has rows in several of `state_files`.
+async fn abandon_file(state_files: &[&StateFile], created: Timestamp) -> Result<()> {
+    let mut was_unfinished = false;
+    for state_file in state_files {
+        was_unfinished |= state_file.abandon_file(created).await?;
+    }
+    ensure!(
+        was_unfinished,
+        "no unfinished file was created at {created}"
+    );
+    Ok(())
 }
 
 async fn read_log(
@@ -189,12 +211,18 @@ async fn import_archives(
     Ok(())
 }
 
-async fn print_summary(state_file: &StateFile, is_json: bool) -> Result<()> {
-    let unknown = state_file.remove_expired_attempts().await?;
-    let paid_count = state_file.count_paid_references().await?;
-    let files = state_file.list_unfinished_files().await?;
+/// In `state_files`, each key comes before its predecessors.
+async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> {
+    let (mut unknown, mut paid_count) = (Vec::new(), 0);
+    let (mut files, mut lost_payments) = (BTreeSet::new(), Vec::new());
+    for state_file in state_files.iter().rev() {
+        unknown.extend(state_file.remove_expired_attempts().await?);
+        paid_count += state_file.count_paid_references().await?;
+        files.extend(state_file.list_unfinished_files().await?);
+        lost_payments = state_file.filter_repaid_payments(lost_payments).await?;
+        lost_payments.extend(state_file.list_lost_payments().await?);
+    }
     let files = Vec::from_iter(files.iter().map(Timestamp::to_string));
-    let lost_payments = state_file.list_lost_payments().await?;
     if is_json {
         let unknown: Vec<&str> = unknown.iter().map(Reference::as_str).collect();
         return print_json(&json!({

@@ -111,7 +111,8 @@ fn restored_state_files_and_a_second_rotation_repeat_no_row() {
     );
 
     old.restore_state(&backup);
-    let id = morrow_types::TransferId::new(morrow_client::get_unix_ms(), &[1; 10]);
+    let first_successor_id_ms = read_cutover_ms(&network, &old) + morrow_types::MAX_ID_LEAD_MS;
+    let id = morrow_types::TransferId::new(first_successor_id_ms, &[1; 10]);
     let single = old.format_single("b", 1);
     for command in [
         single.replace("--reference b", &format!("--id {id}")),

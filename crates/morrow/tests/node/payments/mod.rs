@@ -4,6 +4,7 @@ mod damage;
 mod files;
 mod first_use;
 mod getting_started;
+mod key_replacement;
 mod log_checks;
 mod outputs;
 mod property;
