@@ -20,3 +20,6 @@ refuse a state file without a network. It is deleted, so on a development networ
 
 No program can prevent that while a first use needs no flag. A snapshot from before the first use has the same bytes as the new key, and the second network's log has no payment of it in either case.
 `keygen --genesis` gives a development network the same protection.
+
+That argument has two limits. It rests on a first use without a flag, which is a choice for development networks. And it covers only a restore of the whole directory: the marker did notice a restore of the
+state file alone, which is now missed. In both cases the second payment is on a development network, because any other refuses a file without a network.

@@ -16,6 +16,9 @@ The lock is not enough. A killed process leaves its write-ahead log, another pat
 It is now a random stamp for each first user, which the lock file lists. A log beside another stamp is deleted, which equals a restore from a backup. That also removed the write at each close.
 If the kill interrupted a checkpoint, another path can still find a torn file. The checksums then refuse it.
 
+The converse is one path to two files. A backup that was moved over a running gateway's file shared its write-ahead log, and the next command damaged both. Every later user now checks the stamp too.
+`VACUUM INTO` changes the stamp. A byte copy of the open file keeps it, so only the checksums detect that.
+
 ## A suspended command
 
 A `submit --file` that was stopped in a transaction held SQLite's only write lock. The gateway answered 504, and `/readyz` blamed the validators.

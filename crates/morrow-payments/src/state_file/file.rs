@@ -117,12 +117,14 @@ impl Database {
         let lock_metadata = lock_file.read_metadata()?;
         let is_alone = lock_file.acquire_lock()?;
         let mut claim = InodeClaim::acquire(&real_path, &lock_metadata)?;
+        let header = Header::read_from(claim.get_descriptor())?;
         if is_alone {
-            let header = Header::read_from(claim.get_descriptor())?;
             lock_file.remove_foreign_journals(&real_path, &header)?;
             replace_old_format(&real_path, &header, account, is_adopted)?;
             // A conversion can replace the inode.
             claim = InodeClaim::acquire(&real_path, &lock_metadata)?;
+        } else {
+            lock_file.check_shared_database(&header)?;
         }
         let connection = connect(&real_path)?;
         let version = read_format_version(&connection)?;

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::file::{APPLICATION_ID, sync_parent_directory};
 
@@ -62,15 +62,25 @@ impl LockFile {
         Ok(self.file.metadata()?)
     }
 
-    /// Returns whether the caller is alone. Others then wait until [`Self::admit_others`]. All later
-    /// methods are for that time.
+    /// Returns whether the caller is alone. Others then wait until [`Self::admit_others`]. The methods
+    /// that write are for that time.
     pub fn acquire_lock(&mut self) -> Result<bool> {
-        if self.file.try_lock().is_err() {
+        let is_alone = self.file.try_lock().is_ok();
+        if !is_alone {
             self.file.lock_shared()?;
-            return Ok(false);
         }
         self.file.read_to_end(&mut self.stamps)?;
-        Ok(true)
+        Ok(is_alone)
+    }
+
+    /// Fails if the other users opened another database than the one with `header`. Both would share
+    /// one write-ahead log.
+    pub fn check_shared_database(&self, header: &Header) -> Result<()> {
+        ensure!(
+            self.stamps.len() <= 1 || self.lists_stamp(header),
+            "it was replaced while another process has it open, and both together would damage it. Stop the key's gateways and commands, and run this again"
+        );
+        Ok(())
     }
 
     pub fn admit_others(&self) -> Result<()> {
@@ -83,7 +93,7 @@ impl LockFile {
             0 => false,
             // Formats 4 and 5 had this length, and another application id, while they were open.
             1 => header.0[APPLICATION_ID_RANGE] == APPLICATION_ID.to_be_bytes(),
-            _ => !(self.stamps.chunks(4)).any(|stamp| *stamp == header.0[SCHEMA_VERSION_RANGE]),
+            _ => !self.lists_stamp(header),
         };
         // A file in rollback mode, as from `VACUUM INTO`, has no log of its own.
         if !header.is_database() || is_replaced || header.0[WRITE_VERSION_OFFSET] == 1 {
@@ -115,6 +125,10 @@ impl LockFile {
     pub fn confirm_stamp(&mut self, stamp: i32) -> Result<()> {
         self.stamps = stamp.to_be_bytes().into();
         self.write_stamps()
+    }
+
+    fn lists_stamp(&self, header: &Header) -> bool {
+        (self.stamps.chunks(4)).any(|stamp| *stamp == header.0[SCHEMA_VERSION_RANGE])
     }
 
     fn write_stamps(&self) -> Result<()> {

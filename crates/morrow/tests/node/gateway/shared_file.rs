@@ -44,6 +44,29 @@ fn log_of_a_killed_gateway_is_not_applied_after_another_path_has_written() {
     assert_paid_once(&network, &account, 900, &receipts);
 }
 
+#[test]
+fn backup_that_is_moved_over_an_open_file_is_refused_and_stays_intact() {
+    let network = TestNetwork::start(&[]);
+    for (name, signal) in [("stopped", Signal::TERM), ("killed", Signal::KILL)] {
+        let account = Account::generate(&network, name);
+        let mut gateway = GatewayProcess::start(&network, &account, "");
+        gateway.client.pay_until_acknowledged(1..=300);
+        let backup_path = account.state_path.with_extension("backup");
+        (Connection::open(&account.state_path).unwrap())
+            .execute("VACUUM INTO ?", [backup_path.to_str()])
+            .unwrap();
+        gateway.client.pay_until_acknowledged(301..=301);
+        fs::rename(backup_path, &account.state_path).unwrap();
+        let command = account.format_single("r302", 302);
+        assert_failure(&network.run_client(&command), 1, "was replaced while");
+        gateway.stop(signal);
+        network.run_json(&command);
+        let gateway = GatewayProcess::start(&network, &account, "");
+        gateway.client.pay_until_acknowledged(1..=301);
+        account.assert_paid(&network, 1..=302);
+    }
+}
+
 fn is_write_locked(account: &Account) -> bool {
     let connection = Connection::open(&account.state_path).unwrap();
     connection.busy_timeout(Duration::from_secs(1)).unwrap();

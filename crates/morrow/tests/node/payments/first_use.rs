@@ -18,6 +18,19 @@ fn new_key_pays_without_a_flag_from_a_copied_or_renamed_directory() {
 }
 
 #[test]
+fn backup_of_an_unused_key_with_a_genesis_is_refused_on_another_network() {
+    let [network, other_network] = [(); 2].map(|()| TestNetwork::start(&[]));
+    let account = Account::generate_with_flags(&network, "bank", "--genesis genesis.json");
+    let other_path = other_network.directory.path().display();
+    network.run_script(&format!("cp -p bank.key* {other_path}"));
+    let command = account.format_single("r1", 1);
+    network.run_json(&command);
+    let expected = format!("was used on network {}", network.get_network().id);
+    assert_failure(&other_network.run_client(&command), 1, &expected);
+    account.assert_paid(&other_network, []);
+}
+
+#[test]
 fn adoption_names_its_network_and_works_once() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
