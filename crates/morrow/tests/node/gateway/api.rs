@@ -90,12 +90,9 @@ fn stream_runs_into_live_blocks_and_reports_its_end() {
         "from_height=2&to_height=1",
         "from_height=1&to=2",
     ] {
-        client.assert_error(
-            &format!("GET /v1/block-pages?{query}"),
-            "",
-            400,
-            "from_height",
-        );
+        for path in ["blocks", "block-pages"] {
+            client.assert_error(&format!("GET /v1/{path}?{query}"), "", 400, "from_height");
+        }
     }
 
     client.wait_for_metric("block_streams 1");
@@ -109,6 +106,12 @@ fn stream_runs_into_live_blocks_and_reports_its_end() {
         429,
         "16 block streams",
     );
+    let request = (client.format_request("GET /v1/blocks?from_height=1", ""))
+        .replace("HTTP/1.0", "HTTP/1.1\r\nConnection: close");
+    let mut status_line = String::new();
+    let mut reader = BufReader::new(client.send_bytes(&request).unwrap());
+    reader.read_line(&mut status_line).unwrap();
+    assert!(status_line.starts_with("HTTP/1.1 429"), "{status_line}");
     drop(waiting);
     client.wait_for_metric("block_streams 1");
     send_signal(gateway.child.id(), Signal::TERM);
