@@ -42,6 +42,24 @@ On real processes, one run each:
 
 The CPU limit was made with SIGSTOP and SIGCONT, on a busy machine.
 
+## Two causes of a relapse
+
+`saturated-lanes.toml` passes only if all validators are caught up at one moment. Release 0.4.0 fails it with seed 2, and with uneven machines and one sync per vote its own seed 1 failed. The traces showed two causes.
+
+- **Hedges filled the link.** A paused validator followed by downloads of about 135 ms each, so its link did not count as full. One slow block then got two further requests, whose duplicates made the next block overdue.
+  A link now counts as full from a median of Δ instead of 2Δ, and its first hedge asks one peer.
+- **A first pause ended although its slow catch-up had shown that the link could not carry live data.** The validator was behind again 6 s later. A catch-up that gains less than one block in three now extends the pause.
+
+| Rules | Failures in seeds 1 to 10, whose traces suggested the rules | In seeds 11 to 24 |
+|---|---|---|
+| Neither | 3 | 5 |
+| The extension alone | 3 | 5 |
+| The hedges alone | 2 | 4 |
+| Both | 0 | 3 |
+
+The extension was the first guess, and alone it only moved the failure from seed 1 to seed 7. The gain on new seeds is too small to be certain, and the bug is narrowed, not fixed.
+Peers still queue seconds of live data for a link that cannot carry it, which only a receiver's credit would prevent.
+
 ## Cost
 
 A paused validator reports no batches, so it counts as a fault for the lanes. Hostile peers can ignore a pause, within [their limits](snapshot-flood-fills-link.md).

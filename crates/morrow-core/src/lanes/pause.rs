@@ -17,8 +17,19 @@ use crate::pacemaker::flow::{
 /// A smaller block does not show that the lanes work without this validator's reports.
 const MIN_LARGE_BLOCK_BYTES: u64 = 32 << 10;
 
+/// A catch-up of fewer blocks does not show the capacity of the link.
+const MIN_MEASURED_LAG: u64 = 16;
+
+/// The current measurement of a catch-up: the lag at its start, and the blocks committed since.
+#[derive(Default)]
+struct CatchUpProgress {
+    max_lag: u64,
+    block_count: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct LiveDataPause {
+    progress: CatchUpProgress,
     /// Since when the validator has had a lag.
     lagging_since: Option<Duration>,
     /// The same for a backlog. Each new block is one for a moment, until its download starts.
@@ -41,9 +52,24 @@ impl LiveDataPause {
         self.is_active
     }
 
-    pub fn record_block(&mut self, io: &Context, transfer_bytes: u64) {
+    /// Call for each durable block, with the number of blocks that the validator then lacks.
+    ///
+    /// Shards take 1.5 times the bytes of a block. A link that carries them gains one block in three,
+    /// so a slower catch-up extends the pause: a return to live data would fail.
+    pub fn record_block(&mut self, io: &Context, transfer_bytes: u64, lag: u64) {
         if transfer_bytes >= MIN_LARGE_BLOCK_BYTES {
             self.large_block_at = io.now;
+        }
+        self.progress.block_count += 1;
+        let gain = self.progress.max_lag.saturating_sub(lag);
+        if self.is_active && gain >= MIN_MEASURED_LAG && self.progress.block_count > 3 * gain {
+            self.extension = io.get_delay(PAUSE_EXTENSION);
+        }
+        if gain == 0 || gain >= MIN_MEASURED_LAG {
+            self.progress = CatchUpProgress {
+                max_lag: lag,
+                block_count: 0,
+            };
         }
     }
 
@@ -105,20 +131,24 @@ mod tests {
     use super::*;
     use crate::io::Now;
 
-    /// Returns the seconds in which a pause is active. One block arrives in each.
-    fn list_paused_seconds(block_counts: impl Iterator<Item = u64>) -> Vec<u64> {
+    fn create_context() -> Context {
         let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
         let now = Now {
             monotonic: Duration::ZERO,
             unix_ms: 0,
         };
-        let mut io = Context::new(
+        Context::new(
             genesis.to_network(),
             ValidatorIndex(0),
             [0; 32],
             Duration::ZERO,
             now,
-        );
+        )
+    }
+
+    /// Returns the seconds in which a pause is active. One block arrives in each.
+    fn list_paused_seconds(block_counts: impl Iterator<Item = u64>) -> Vec<u64> {
+        let mut io = create_context();
         let (mut pause, mut paused_seconds) = (LiveDataPause::default(), Vec::new());
         for (second, block_count) in (0..).zip(block_counts) {
             io.now = Duration::from_secs(second);
@@ -135,5 +165,19 @@ mod tests {
         assert_eq!(list_paused_seconds(falling), Vec::from_iter(3..60));
         let constant = std::iter::repeat_n(4, 26);
         assert_eq!(list_paused_seconds(constant), Vec::from_iter(3..18));
+    }
+
+    #[test]
+    fn only_a_slow_catch_up_extends_the_first_pause() {
+        for (blocks_per_gain, expected_extension) in [(2, false), (3, false), (4, true)] {
+            let (mut io, mut pause) = (create_context(), LiveDataPause::default());
+            for lag in (1..=40).rev().flat_map(|lag| vec![lag; blocks_per_gain]) {
+                io.now += Duration::from_millis(200);
+                pause.update_state(&mut io, Some(DownloadLag::Backlog));
+                pause.record_block(&io, MIN_LARGE_BLOCK_BYTES, lag);
+            }
+            pause.update_state(&mut io, None);
+            assert_eq!(pause.is_active(), expected_extension, "{blocks_per_gain}");
+        }
     }
 }

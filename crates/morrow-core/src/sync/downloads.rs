@@ -163,10 +163,10 @@ impl Downloads {
         refusals
     }
 
-    /// Answers that take longer than a round trip wait for this validator's link. Quick hedges would
-    /// then only add duplicates to that queue.
+    /// The fastest peers are asked first, so answers that take over half of the longest round trip wait
+    /// for this validator's link. Each quick hedge would add a duplicate that makes the next answer overdue.
     fn is_link_full(&self, io: &Context) -> bool {
-        self.sources.is_slower_than(io.get_delay(ROUND_TRIP))
+        self.sources.is_slower_than(io.get_delay(ROUND_TRIP) / 2)
     }
 
     fn run_steps(&mut self, io: &mut Context, height: Height, is_urgent: bool) {
@@ -226,7 +226,8 @@ impl Downloads {
         })
     }
 
-    /// Adds an attempt, or two to hedge an urgent block. Returns the refusal count if a round ended.
+    /// Adds an attempt, or two to hedge an urgent block. On a full link, the first hedge adds only one.
+    /// Returns the refusal count if a round ended.
     fn start_attempts(
         &mut self,
         io: &mut Context,
@@ -254,7 +255,7 @@ impl Downloads {
             peers.retain(is_idle);
         }
 
-        let count = if is_urgent && attempt_count > 0 {
+        let count = if is_urgent && attempt_count > usize::from(is_link_full) {
             MAX_URGENT_ATTEMPTS
                 .saturating_sub(attempt_count)
                 .clamp(1, 2)
