@@ -86,7 +86,7 @@ class VirtualNetwork:
         ]
         parameters = SimpleNamespace(block_interval_ms=1000, delay_bound_ms=100)
         membership = SimpleNamespace(
-            latest=SimpleNamespace(parameters=parameters),
+            latest=SimpleNamespace(parameters=parameters, identities=range(VALIDATOR_COUNT)),
             network=SimpleNamespace(is_development=True, trust=SimpleNamespace(epoch=0)),
             stop_error=None,
             is_outdated_by=lambda _: False,

@@ -177,6 +177,8 @@ async fn network_changes_its_key_again_after_a_generation_that_abandons_a_refres
         network.terminate_validators(3..4);
         network.run_script("rm -r validator-3/data");
         network.start_validators(3..4);
+        // A wiped validator counts toward f until the network has passed its vote floor.
+        network.wait_for_metric(3, "morrow_voting", 1.0);
         network.terminate_validators(2..3);
         let latest = network.submit_with_generated_id().await;
         let height = latest.certified.header.height.0;
