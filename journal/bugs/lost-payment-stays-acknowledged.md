@@ -39,3 +39,6 @@ Models that tested the fix found two. The search for a pruned header waited 5 s 
 (`silent_node_does_not_delay_the_search_for_a_pruned_header`). And a file that merely could not be confirmed also withheld its recorded payments. It now only pays nothing new. That refusal remained for an idle file of 0.3.0 whose key
 last paid with `--id`, because the sender index cannot tell that transfer from another copy's payment.
 `bugs/converted-file-with-explicit-id-is-refused.md` has its fix.
+
+The restored test of the running gateway failed once the machine was less busy. A rehearsed recovery took only 0.9 to 2.1 s, which is within the 3 s for which a block needs no comparison.
+The test now pauses the gateway for at least that long. A real recovery needs a quorum of admins.
