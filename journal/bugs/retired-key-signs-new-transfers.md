@@ -17,6 +17,9 @@ Each row now has its handover's timestamp, which limits the timestamps of all ea
 
 Tests: `retired_key_certifies_no_time_after_its_handover` and `retired_key_acknowledges_no_later_transfer_at_one_of_its_own_heights`.
 
+**The id rule's cost is open.** On four real validators whose clocks stepped an hour ahead and back, a lookup found a receipt of that hour before a refresh, and refused it afterwards.
+`known_issue_receipt_from_a_clock_step_is_found_after_a_refresh` shows that. Only the third option would remove it.
+
 ## Into the epoch of a generation
 
 A header was excluded only if its epoch exceeded a later row's, because a handover has the next epoch and the previous key. But a generation certifies its own first handover, and the check for a rival compared only rows of one generation.

@@ -111,3 +111,23 @@ fn recovery_of_more_than_f_validators_waits_for_the_operator() {
     assert!((0..4).all(|index| cluster.get_status(index).needs_generation));
     assert_eq!(cluster.read_log(0), [receipt.transfer]);
 }
+
+#[test]
+fn wipe_while_f_validators_abstain_is_reported_as_a_loss_of_more_than_f() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(3500);
+    cluster.cut_power(0);
+    morrow_storage::VoteLog::mark_lost(cluster.nodes[0].disk.clone()).unwrap();
+    cluster.start(0);
+    cluster.run_until(|it| matches!(it.get_status(0).voting, VotingState::Abstaining { .. }));
+    cluster.cut_power(1);
+    cluster.nodes[1].disk.wipe();
+    cluster.start(1);
+    cluster.run_for(20_000);
+    let expected = VotingState::Recovering {
+        answer_count: 2,
+        required_count: 3,
+    };
+    assert_eq!(cluster.get_status(1).voting, expected);
+    assert!((0..4).all(|index| cluster.get_status(index).needs_generation));
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::process::{Command, Output};
 use std::time::{Duration, SystemTime};
 
-use morrow_client::{Outcome, get_unix_ms};
+use morrow_client::{Lookup, Outcome, get_unix_ms};
 use morrow_crypto::SigningKey;
 use morrow_types::{Receipt, Transfer};
 use rustix::process::Signal;
@@ -286,4 +286,67 @@ fn generation_under_a_wrong_year_is_not_approved_without_a_confirmation() {
     assert_failure(&run_command(&line), 1, "morrow confirm-time");
     clocks.set_error(ALL, year_seconds);
     assert!(run_command(&line).status.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn known_issue_receipt_from_a_clock_step_is_found_after_a_refresh() {
+    let clocks = ClockNetwork::start().await;
+    clocks.set_error(ALL, HOUR_SECONDS);
+    clocks.wait_for_metric(0, LAG, HOUR_SECONDS - 200..HOUR_SECONDS + 200);
+    let key = SigningKey::from_seed([8; 32]);
+    let fields = create_fields(&key, get_unix_ms() + 1000 * HOUR_SECONDS as u64, 0);
+    let transfer = fields.sign(&clocks.network.get_network(), &key).unwrap();
+    let expected = Lookup::Found(clocks.get_receipt(transfer).await);
+    clocks.set_error(ALL, 0);
+    let look_up_receipt = async || {
+        let client = clocks.network.create_client();
+        client.get_receipt(key.public_key(), fields.id).await
+    };
+    assert_eq!(look_up_receipt().await.unwrap(), expected);
+
+    (clocks.network).read_output("reconfigure rehearse --directory . --timeout 90");
+    let result = look_up_receipt().await;
+    assert!(
+        result.as_ref().is_ok_and(|lookup| *lookup == expected),
+        "known issue: the true receipt is refused: {result:?}"
+    );
+}
+
+/// Member 0 proposes and approves while its clock is wrong. The others refuse that time.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn known_issue_repeated_propose_replaces_a_wrong_time() {
+    let mut clocks = ClockNetwork::start().await;
+    clocks.stop_and_set_error(0);
+    let network = &clocks.network;
+    network.run_script("rm -r validator-?/data");
+    let run_step = |index: usize, step: &str| {
+        let command = network.create_client_command(&format!("recover {step} --channel channel"));
+        clocks.apply_clock(index, command).output().unwrap()
+    };
+    let run_member_step = |index: usize, step: &str| {
+        run_step(
+            index,
+            &format!("{step} --config validator-{index}/config.toml"),
+        )
+    };
+    let propose_generation = || {
+        let output = run_step(0, "propose --genesis genesis.json");
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.rsplit_once("Id: ").unwrap().1.trim().to_owned()
+    };
+    ALL.for_each(|index| assert!(run_member_step(index, "prepare").status.success()));
+    clocks.set_error(0..1, HOUR_SECONDS);
+    let wrong_id = propose_generation();
+    let approve = format!("approve --id {wrong_id}");
+    assert!(run_member_step(0, &approve).status.success());
+    assert_failure(&run_member_step(1, &approve), 1, "check the clocks");
+
+    clocks.set_error(0..1, 0);
+    let repeated_id = propose_generation();
+    network.run_script("rm channel/generation.json");
+    let approve = format!("approve --id {}", propose_generation());
+    ALL.for_each(|index| assert!(run_member_step(index, &approve).status.success()));
+    assert_ne!(repeated_id, wrong_id, "known issue: the wrong time stays");
 }

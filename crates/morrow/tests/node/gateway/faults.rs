@@ -169,6 +169,7 @@ fn stopped_network_gives_unknown_results_and_stored_receipts() {
     wait_until("the receipt is withheld", || {
         client.pay_reference("r1", 1).0 != 200
     });
+    assert_eq!(client.pay_reference("r1", 1).0, 504);
     network.start_validators(0..4);
     client.wait_for_status("GET /readyz", 200);
     assert_eq!(client.pay_until_acknowledged(1..=1), [receipt]);
