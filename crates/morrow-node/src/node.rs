@@ -97,7 +97,13 @@ pub async fn run_node(
         () = stop_signal => None,
         Ok(release) = upgrade => Some(release),
     };
-    node.stop().await?;
+    match node.stop().await {
+        // Nobody attends an upgrade, and an exit code of 1 would leave the validator stopped.
+        Err(error) if next_release.is_some() => {
+            tracing::warn!(%error, "switching as after a crash")
+        }
+        result => result?,
+    }
     failures.try_recv().map_or(Ok(()), Err)?;
     tracing::info!("validator stopped");
     Ok(next_release)
@@ -147,7 +153,7 @@ impl RunningNode {
         };
         let result = tokio::time::timeout(STOP_TIMEOUT, wait_for_logs).await;
         result.map_err(|_| {
-            anyhow!("the disk did not sync the queued writes within {STOP_TIMEOUT:?} of the stop signal; check the disk")
+            anyhow!("the disk did not sync the queued writes within {STOP_TIMEOUT:?} of the stop; check the disk")
         })
     }
 }

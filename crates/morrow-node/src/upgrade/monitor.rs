@@ -147,9 +147,17 @@ impl Candidate {
         }
     }
 
+    /// Repeating such a check with unchanged inputs could lock the token.
+    fn is_access_denied(&self) -> bool {
+        (self.result.as_ref()).is_err_and(ReleaseError::is_access_denied)
+    }
+
     /// A check also depends on the keys and the data. It unseals the keys, so it is repeated rarely
     /// unless an upgrade waits for it.
     fn get_check_interval(&self, is_required: bool) -> Duration {
+        if self.is_access_denied() {
+            return Duration::MAX;
+        }
         Duration::from_secs(match (is_required, self.result.is_ok()) {
             (true, false) => 5,
             (true, true) | (false, false) => 60,
@@ -265,7 +273,7 @@ impl ReleaseMonitor {
         let required = RequiredVersions::from_snapshot(&self.snapshot.get());
         // A later binary may refuse to take over because of any pending change.
         if (required.pending.keys()).any(|digest| !self.required.pending.contains_key(digest)) {
-            self.candidates.clear();
+            self.candidates.retain(|_, it| it.is_access_denied());
         }
         std::mem::replace(&mut self.required, required) != self.required
     }

@@ -8,11 +8,13 @@ use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use morrow_types::WIRE_FORMAT_VERSION;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::disk_shim::DiskShim;
 use crate::support::{TestNetwork, assert_failure, create_command, wait_until};
 
 const CURRENT: u32 = WIRE_FORMAT_VERSION;
@@ -330,6 +332,45 @@ fn network_resumes_once_a_quorum_replaces_a_binary_that_fails_everywhere() {
     network.start_validators(0..3);
     network.wait_until_voting_under(NEXT, 0..3);
     network.pay_transfers();
+}
+
+#[test]
+fn switch_proceeds_although_its_stop_times_out() {
+    let mut network = TestNetwork::initialize_with_next_release();
+    // Without the binary, the switch waits until the handover is synced and the stall has begun.
+    fs::remove_file(network.get_release_path(0, NEXT)).unwrap();
+    let (shim, command) = (DiskShim::compile(), network.create_validator_command(0));
+    network.spawn(0, shim.inject_blocking(command, "sync", "votes.log"));
+    network.start_validators(1..4);
+    network.upgrade_members(NEXT, 1..4);
+    network.wait_for_metric(0, "morrow_epoch", 1.0);
+    shim.create_trigger();
+    network.install_release(0, NEXT, create_release_script(NEXT));
+    network.wait_for_log(0, "did not sync the queued writes");
+    shim.remove_trigger();
+    network.wait_until_voting_under(NEXT, 0..1);
+    network.stop_validator(1, Signal::KILL);
+    network.pay_transfers();
+}
+
+#[test]
+fn check_is_not_repeated_after_a_wrong_pin_until_its_files_change() {
+    let mut network = TestNetwork::initialize_with_next_release();
+    let attempts_path = network.directory.path().join("attempts");
+    fs::write(&attempts_path, "").unwrap();
+    let path = attempts_path.display();
+    let denial = format!("\nif [ -e '{path}' ]; then echo denied | tee -a '{path}'; exit 77; fi\n");
+    let script = create_release_script(NEXT).replacen('\n', &denial, 1);
+    network.install_release(0, NEXT, script);
+    network.start_validators(0..4);
+    network.wait_for_release_problem(0, "failed-check", "denied");
+    network.upgrade_members(NEXT, 1..4);
+    network.wait_for_metric(0, "morrow_epoch", 1.0);
+    // Any other failed check would run at the submission, and twice in this time.
+    std::thread::sleep(Duration::from_secs(12));
+    assert_eq!(fs::read_to_string(&attempts_path).unwrap(), "denied\n");
+    network.run_script("rm attempts; touch validator-0/config.toml");
+    network.wait_until_voting_under(NEXT, 0..1);
 }
 
 #[test]
