@@ -25,6 +25,8 @@ A locked data directory is not retried, because a second process with the same k
 | A key volume that stalled for 10 s at a switch ended the validator with code 1. | The switch proceeds, as after a crash. |
 | An upgrade's check refused a read-only key directory, although the validator votes with one. | It omits that test. |
 
+The earlier binary repeats the check and stops for the switch, so those two fixes are also in release 0.4.1, from commit 32f60a2.
+
 ## Tests
 
 `start_waits_for_its_port` and its neighbors in `startup.rs`.
