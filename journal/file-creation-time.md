@@ -36,8 +36,12 @@ Rows that the earlier file never sent do not refuse the later one. If both are t
 Checking a file and recording its attempts are separate transactions, so two rewritings could both pass. Each recording therefore also reads the rows that were added since the check.
 My first test of that started six commands together, and passed without the fix too. The present one checks two files before it pays either.
 
-What remains needs a false statement or two writers that cannot see each other: a later time after the file was finished or the state file was restored, and two copies that send
-different rewritings at once. In the first case the input equals that of next month's file. In the second, neither copy has a payment to see.
+I also assumed that reading the log to its end was enough. A restored state file with only a validator that was behind paid two rows four times, with the right creation time. A repeated reference is safe there,
+because its id has expired or is a duplicate, but a rewriting has a new id. A file now needs a quorum's height, or else a block that is recent by the local clock. Requiring the quorum would lock out a bank
+that lists only its own validator. A payment in the few seconds that count as recent can still be missed.
+
+What remains needs a false statement or two writers that cannot see each other: a later time after the file was finished or the state file was restored, and a copy or a restored backup that sends
+a rewriting while the original's transfers can still be ordered. In the first case the input equals that of next month's file. In the second, neither copy has a payment to see.
 
 ## The index
 

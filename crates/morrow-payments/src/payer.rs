@@ -5,22 +5,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use morrow_client::{Client, Lookup, ReceiptVerifier, get_unix_ms};
-use morrow_types::{Height, LogHeader, Receipt};
+use anyhow::{Result, bail};
+use morrow_client::{Client, Lookup, ReceiptVerifier, get_unix_ms, is_recent};
+use morrow_types::{LogHeader, Network, Receipt};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::file_payment::SharedFileGuard;
 use crate::log::{LogReader, Progress, find_first_height};
 use crate::run::{Pass, PaymentRun, PredecessorLog};
 use crate::submissions::Submissions;
 use crate::{
-    Conflict, Order, Payment, PaymentPolicy, PaymentStatus, Predecessor, Reference, ReferenceState,
-    Refusal, Settlement, StateFile, Timestamp, UnreadyCause,
+    Conflict, Order, Origin, Payment, PaymentPolicy, PaymentStatus, Predecessor, Reference,
+    ReferenceState, Refusal, Settlement, StateFile, Timestamp, UnreadyCause,
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
+const QUORUM_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A block is overdue this long after two block intervals.
 const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 
@@ -158,13 +159,20 @@ impl Payer {
         orders: Arc<[Order]>,
         started_at: Instant,
     ) -> Result<PaymentRun<'_>> {
+        let is_file = orders.iter().any(|order| order.origin != Origin::Program);
         let mut run = self.create_run(orders);
         run.check_predecessors(started_at).await?;
         if self.catch_up.get() != Some(&Ok(())) {
             run.decide_orders(Pass::Offline).await?;
         }
         if run.has_open_orders() {
-            let read_log = async || self.read_log().await.map_err(|error| format!("{error:#}"));
+            let read_log = async || {
+                let mut result = self.read_log().await;
+                if is_file && result.is_ok() {
+                    result = self.wait_until_current().await;
+                }
+                result.map_err(|error| format!("{error:#}"))
+            };
             match self.catch_up.get_or_init(read_log).await {
                 Ok(()) => run.decide_orders(Pass::Check).await?,
                 Err(message) => {
@@ -341,21 +349,16 @@ impl Payer {
 
     /// Skips the unread blocks that every listed node reports as pruned, on the user's word that no
     /// other copy of the record paid in them, and that the network has lost no block that it has read.
-    /// Fails unless `first_height` is the first unread one, and returns the first unread height afterwards.
-    /// A node's older blocks can end at a gap, which needs another call.
-    pub async fn skip_pruned_blocks(&self, first_height: Height) -> Result<Height> {
+    /// Returns whether it skipped any. A node's older blocks can end at a gap, which needs another call.
+    pub async fn skip_pruned_blocks(&self) -> Result<bool> {
         let state_file = &self.log.state_file;
         let next_height = state_file.get_next_height().await?;
-        ensure!(
-            first_height == next_height,
-            "no block was skipped, because the first unread block is {next_height}, not {first_height}"
-        );
         let height = find_first_height(&self.log.client, next_height).await?;
         state_file.execute(move |it| it.skip_blocks(height)).await?;
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));
         }
-        Ok(height)
+        Ok(height > next_height)
     }
 
     pub(crate) fn iter_state_files(&self) -> impl Iterator<Item = &StateFile> {
@@ -380,6 +383,39 @@ impl Payer {
             .wait_for_progress(|progress| progress.get_block_time() >= time);
         drop(timeout(max_wait, wait).await);
         self.log.watch_progress().borrow().get_block_time()
+    }
+
+    /// The network removes a repeat of a reference, but not a rewriting of it. So for a file, the last
+    /// block of a node that may be behind is not enough.
+    async fn wait_until_current(&self) -> Result<()> {
+        let (client, started_at) = (&self.log.client, Instant::now());
+        let network = Network {
+            parameters: client.get_parameters(),
+            ..*client.get_network()
+        };
+        let has_recent_block = |it: &Progress| {
+            it.head
+                .is_some_and(|head| is_recent(&network, &head.header))
+        };
+        let wait_for_quorum = async {
+            while self.log.wait_until_fresh().await.is_err() {
+                sleep(QUORUM_RETRY_DELAY).await;
+            }
+        };
+        let wait = async {
+            tokio::select! {
+                biased;
+                result = self.log.wait_for_progress(has_recent_block) => result.map(drop),
+                () = wait_for_quorum => Ok(()),
+            }
+        };
+        match self.log.run_with_timeout(started_at, wait).await {
+            Some(result) => result,
+            None => bail!(
+                "the listed nodes may be behind: no quorum confirms their last block, and its time {} is not recent by the local clock",
+                self.log.watch_progress().borrow().get_block_time()
+            ),
+        }
     }
 
     fn raise_paid_height(&self, run: &PaymentRun) {

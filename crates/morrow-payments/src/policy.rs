@@ -24,7 +24,7 @@ pub struct PaymentPolicy {
 pub enum PolicyViolation {
     #[error("has the receiver {0}, which is not in the list of allowed receivers")]
     UnlistedReceiver(Address),
-    #[error("has the currency {0}, which is not a current code of ISO 4217")]
+    #[error("has the currency {0}, which is not a current currency of ISO 4217")]
     UnknownCurrency(Currency),
     #[error("has the currency {0}, for which no maximum amount is set")]
     UnlistedCurrency(Currency),
@@ -72,8 +72,6 @@ impl PaymentPolicy {
         {
             return Err(PolicyViolation::UnlistedReceiver(Address(receiver)));
         }
-        let is_current =
-            || find_iso_currency(currency).is_some_and(|it| it.is_superseded().is_none());
         match self.max_amounts.get(&currency) {
             Some(&max_amount) if amount > max_amount => Err(PolicyViolation::AmountTooLarge {
                 amount,
@@ -83,8 +81,45 @@ impl PaymentPolicy {
             None if !self.max_amounts.is_empty() => {
                 Err(PolicyViolation::UnlistedCurrency(currency))
             }
-            None if !is_current() => Err(PolicyViolation::UnknownCurrency(currency)),
+            None if !is_current_currency(currency) => {
+                Err(PolicyViolation::UnknownCurrency(currency))
+            }
             _ => Ok(()),
+        }
+    }
+}
+
+fn is_current_currency(currency: Currency) -> bool {
+    use iso_currency::Currency::{VES, XTS, XXX};
+    match find_iso_currency(currency) {
+        // These codes stand for a test, and for no currency.
+        None | Some(XTS | XXX) => false,
+        // The library calls it superseded by VED, but both are in use.
+        Some(VES) => true,
+        Some(currency) => currency.is_superseded().is_none(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_permits_exactly_the_current_currencies() {
+        for (codes, expected) in [("EUR VES VED XAU", true), ("EUE HRK XXX XTS", false)] {
+            for code in codes.split(' ') {
+                let payment = Payment {
+                    receiver: PublicKey([1; 32]),
+                    amount: 1,
+                    currency: code.parse().unwrap(),
+                    memo: Vec::new(),
+                };
+                assert_eq!(
+                    PaymentPolicy::default().check_payment(&payment).is_ok(),
+                    expected,
+                    "{code}"
+                );
+            }
         }
     }
 }

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Chain, Read};
+use std::io::{Chain, Cursor, Read};
 use std::path::Path;
 use std::str::FromStr;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+
+/// The length of the prefix in which the delimiter and the line end are searched.
+const HEADER_SEARCH_BYTES: u64 = 8192;
 
 /// One record that is not blank.
 pub struct Row<'a> {
@@ -107,7 +110,11 @@ fn read_rows(
     {
         let end_offset = reader.position().byte();
         reader.get_mut().take_source(end_offset, &mut source)?;
-        if record.iter().all(|cell| cell.trim().is_empty()) {
+        // In a file with CRLF, the CR has already marked the end.
+        let is_terminated = end_offset <= reader.get_ref().file_length || source.ends_with(b"\r\n");
+        // A quote or a delimiter at the very end may be the start of a row that was cut.
+        let may_be_cut = !is_terminated && !source.trim_ascii().is_empty();
+        if !may_be_cut && record.iter().all(|cell| cell.trim().is_empty()) {
             continue;
         }
         let result = match &header {
@@ -119,9 +126,7 @@ fn read_rows(
                     record: &record,
                     source,
                     delimiter,
-                    // In a file with CRLF, the CR has already marked the end.
-                    is_terminated: end_offset <= reader.get_ref().file_length
-                        || source.ends_with("\r\n"),
+                    is_terminated,
                 };
                 (check_cells(columns, &record).and_then(|()| check_quotes(&row)))
                     .and_then(|()| handle_row(row))
@@ -182,8 +187,9 @@ impl<R: Read> Read for RecordingReader<R> {
 
 /// Spreadsheets separate values with a comma, a semicolon or a tab, and the header shows which.
 fn open_reader(file: &File) -> Result<(csv::Reader<RecordingReader<impl Read>>, u8)> {
-    let mut file = BufReader::new(file);
-    let start = file.fill_buf()?;
+    // One read of a pipe can return less than the header.
+    let mut start = Vec::new();
+    file.take(HEADER_SEARCH_BYTES).read_to_end(&mut start)?;
     let delimiter = start.iter().find(|byte| b",;\t".contains(byte));
     let delimiter = *delimiter.unwrap_or(&b',');
     let mut builder = csv::ReaderBuilder::new();
@@ -196,7 +202,7 @@ fn open_reader(file: &File) -> Result<(csv::Reader<RecordingReader<impl Read>>, 
         builder.terminator(csv::Terminator::Any(b'\n'));
     }
     let reader = builder.from_reader(RecordingReader {
-        inner: file.chain(&b"\n"[..]),
+        inner: Cursor::new(start).chain(file).chain(&b"\n"[..]),
         file_length: 0,
         bytes: VecDeque::new(),
         offset: 0,

@@ -162,19 +162,23 @@ async fn read_log(
     let Some(first_skipped) = first_skipped else {
         return create_payer().read_log().await;
     };
-    create_payer().skip_pruned_blocks(first_skipped).await?;
+    let next_height = state_file.get_next_height().await?;
+    ensure!(
+        first_skipped == next_height,
+        "no block was skipped, because the first unread block is {next_height}, not {first_skipped}"
+    );
+    ensure!(
+        create_payer().read_log().await.is_err(),
+        "the state file needs no pruned block, so omit --skip-pruned"
+    );
+    create_payer().skip_pruned_blocks().await?;
     // The oldest blocks that remain can end at a gap, which needs another skip.
     loop {
         let payer = create_payer();
         let Err(error) = payer.read_log().await else {
             return Ok(());
         };
-        let height = state_file.get_next_height().await?;
-        if !payer
-            .skip_pruned_blocks(height)
-            .await
-            .is_ok_and(|next| next > height)
-        {
+        if !payer.skip_pruned_blocks().await.unwrap_or(false) {
             return Err(error);
         }
     }

@@ -51,6 +51,8 @@ fn adoption_names_its_network_and_works_once() {
     let adoption = account.format_command("reconcile", &flag);
     assert_eq!(network.run_json(&adoption)[0]["paid_count"], 1);
     assert_failure(&network.run_client(&adoption), 1, "needs no adoption");
+    let skip = account.format_command("reconcile", &account.format_skip_flag(&network));
+    assert_failure(&network.run_client(&skip), 1, "omit --skip-pruned");
     let switch = adoption.replace("adopt-state", "switch-network");
     assert_failure(&network.run_client(&switch), 1, "omit the flag");
     assert_eq!(network.run_json(&payment)[0]["is_recorded"], true);

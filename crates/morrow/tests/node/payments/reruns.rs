@@ -1,11 +1,12 @@
 //! Files that are cut, interrupted, rewritten or recurring.
 
+use morrow_payments::{FilePayment, Order, Origin, Payer, Payment};
 use rustix::process::Signal;
 use serde_json::json;
 
 use super::{Account, CREATED, HEADER, set_created_to_now};
 use crate::client_support::parse_json_lines;
-use crate::support::{TestNetwork, assert_failure};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 impl Account {
     /// Every row has the amount 1.
@@ -71,27 +72,42 @@ fn recurring_file_needs_no_override_and_cannot_reuse_a_reference() {
     account.assert_paid(&network, [1; 9]);
 }
 
+/// Leaves the state file as a kill between two chunks does.
+async fn pay_only_first_row(network: &TestNetwork, account: &Account, references: [&str; 2]) {
+    let state_file = account.open_state_file(network, &format!("{}.key.state", account.name));
+    let payer = Payer::new(
+        network.create_client(),
+        state_file.unwrap(),
+        Default::default(),
+    );
+    let created = CREATED.parse().unwrap();
+    let rows = references.map(|reference| Order {
+        reference: reference.parse().unwrap(),
+        payment: Payment {
+            receiver: account.key,
+            amount: 1,
+            currency: "EUR".parse().unwrap(),
+            memo: Vec::new(),
+        },
+        origin: Origin::File { created },
+        is_repeat_allowed: false,
+    });
+    let chunks = rows.map(|row| Ok([row].into()));
+    let file = FilePayment::check_file(&payer, chunks, created)
+        .await
+        .unwrap();
+    file.pay_chunk(&file.get_chunks()[0]).await.unwrap();
+}
+
 #[test]
 fn later_creation_time_is_refused_until_the_earlier_file_is_finished_or_abandoned() {
     let network = TestNetwork::start(&[]);
     let accounts = ["finishing", "abandoning"].map(|name| Account::generate(&network, name));
     let originals = ["01/02/2027", "02/01/2027"];
-    (2..4).for_each(|index| network.signal_validator(index, Signal::STOP));
-    for account in &accounts {
-        let flags = format!(
-            " --timeout 3 --json --node http://{}",
-            network.get_address(0, 1)
-        );
-        let output = network.run_client(&(account.write_equal_rows(&network, &originals) + &flags));
-        assert_failure(&output, 1, "is unknown");
-        assert!(parse_json_lines(&output.stdout)[0]["id"].is_string());
-    }
-    (2..4).for_each(|index| network.signal_validator(index, Signal::CONT));
     let reruns = accounts.each_ref().map(|account| {
-        // The rows are paid, but no run of the file has learned that.
-        for reference in originals {
-            network.run_json(&account.format_single(reference, 1));
-        }
+        tokio::runtime::Runtime::new()
+            .unwrap()
+            .block_on(pay_only_first_row(&network, account, originals));
         let rerun = set_created_to_now(&account.write_equal_rows(&network, &["a", "b"]));
         assert_failure(&network.run_client(&rerun), 1, "of the unfinished file");
         // Neither of these files has an equal row, and neither finishes the first one.
@@ -99,10 +115,11 @@ fn later_creation_time_is_refused_until_the_earlier_file_is_finished_or_abandone
         network.run_json(&set_created_to_now(&account.write_rows(&network, [3])));
         let summary = network.run_json(&account.format_command("reconcile", ""));
         assert_eq!(summary[0]["unfinished_files"], json!([CREATED]));
-        account.assert_paid(&network, [1, 1, 2, 3]);
+        account.assert_paid(&network, [1, 2, 3]);
         rerun
     });
     network.run_json(&accounts[0].write_equal_rows(&network, &originals));
+    accounts[0].assert_paid(&network, [1, 1, 2, 3]);
     let abandonment = accounts[1].format_command("reconcile", &format!("--abandon-file {CREATED}"));
     network.run_json(&abandonment);
     assert_failure(&network.run_client(&abandonment), 1, "no unfinished file");
@@ -140,7 +157,7 @@ fn file_that_is_cut_at_any_byte_pays_nothing() {
     let files = [
         "reference,receiver,currency,amount\na,KEY,EUR,1\nINV-22,KEY,EUR,200\n",
         "receiver,amount,currency,reference\nKEY,1,EUR,a\nKEY,200,EUR,INV-22\n",
-        "reference,receiver,amount,currency,memo\na,KEY,1,EUR,\nINV-22,KEY,200,EUR,\"rent\"\n",
+        "reference,receiver,amount,currency,memo\na,KEY,1,EUR,\n\"INV-22\",KEY,200,EUR,\"rent\"\n",
     ];
     for text in files {
         for cut in (text.find('\n').unwrap()..text.len() - 1).map(|length| &text[..length]) {
@@ -187,5 +204,56 @@ fn dry_run_prints_totals_that_must_cover_each_currency() {
     assert_failure(&output, 1, "which no --expected-total names");
     let output = network.run_client(&(account.write_equal_rows(&network, &["e"]) + " --dry-run"));
     assert_failure(&output, 1, "may be the earlier payment");
+    account.assert_paid(&network, [1]);
+}
+
+#[test]
+fn restored_state_file_pays_no_rewriting_on_the_word_of_a_validator_that_is_behind() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let backup = account.read_state();
+    network.read_blocks(3, 3);
+    network.stop_validator(3, Signal::TERM);
+    network.run_json(&account.write_equal_rows(&network, &["a"]));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let header = runtime.block_on(network.submit_transfers(1, 0))[0]
+        .certified
+        .header;
+    for index in 0..3 {
+        network.stop_validator(index, Signal::TERM);
+    }
+    network.spawn(3, network.create_validator_command(3));
+    wait_until("the last block is old", || {
+        !morrow_client::is_recent(&network.get_network(), &header)
+    });
+    account.restore_state(&backup);
+    let flags = format!(
+        " --timeout 3 --json --node http://{}",
+        network.get_address(3, 1)
+    );
+    let output = network.run_client(&(account.write_equal_rows(&network, &["b"]) + &flags));
+    assert!(
+        parse_json_lines(&output.stdout)[0]["id"].is_null(),
+        "{output:?}"
+    );
+    assert_failure(&output, 1, "may be behind");
+}
+
+#[test]
+fn pipe_is_read_alike_however_its_bytes_arrive() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.write_file(
+        "rows",
+        format!(
+            "\u{feff}reference;receiver;amount;currency\na;{};1;EUR\n",
+            account.key
+        ),
+    );
+    let command =
+        account.format_command("submit", &format!("--file /dev/stdin --created {CREATED}"));
+    network.run_script(&format!(
+        "(head -c 3 rows; sleep 1; tail -c +4 rows) | morrow {command}"
+    ));
     account.assert_paid(&network, [1]);
 }

@@ -368,7 +368,15 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
     network.run_json(&lost.format_single("r1", 1));
     let skipping = Account::generate(&network, "skipping");
     network.run_json(&skipping.format_single("r1", 1));
-    network.run_json(&skipping.format_command("reconcile", &skipping.format_skip_flag(&network)));
+    // `reconcile` refuses a skip that is not needed.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let state_file = skipping
+            .open_state_file(&network, "skipping.key.state")
+            .unwrap();
+        let payer =
+            morrow_payments::Payer::new(network.create_client(), state_file, Default::default());
+        payer.skip_pruned_blocks().await.unwrap();
+    });
     network.read_blocks(0, 100);
     for account in [&copied, &unused] {
         network.run_json(&account.format_command("reconcile", ""));
