@@ -61,6 +61,7 @@ only that proves that none is missing. A million rows took 6.0 s in that build. 
 | State file, MiB | 126 | 188 |
 
 The slow rerun was my simplification: I read the whole file before checking any row. The reader has its own thread again.
+A second comparison then gave reruns of 2.4, 2.5 and 2.5 s against 1.7, 1.4 and 1.4 s, and first runs of 23.1, 21.6 and 22.1 s against 23.1, 22.5 and 23.7 s. A first run's CPU time fell from 76 to 58 s.
 
 ## Cut files
 

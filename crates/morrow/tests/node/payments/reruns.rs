@@ -123,7 +123,15 @@ fn later_creation_time_is_refused_until_the_earlier_file_is_finished_or_abandone
     let abandonment = accounts[1].format_command("reconcile", &format!("--abandon-file {CREATED}"));
     network.run_json(&abandonment);
     assert_failure(&network.run_client(&abandonment), 1, "no unfinished file");
-    for rerun in reruns {
+    // The finished file's second row was paid after this rerun's creation time, so it may be one of its rows.
+    let [overlapping, after_abandonment] = reruns;
+    assert_failure(
+        &network.run_client(&overlapping),
+        1,
+        "is not older than the file",
+    );
+    let next_file = set_created_to_now(&accounts[0].write_equal_rows(&network, &["a", "b"]));
+    for rerun in [next_file, after_abandonment] {
         assert_eq!(network.run_json(&rerun)[0]["is_recorded"], false);
     }
 }
