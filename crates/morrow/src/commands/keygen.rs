@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
+use morrow_client::get_unix_ms;
 use morrow_crypto::SigningKey;
 use morrow_payments::{StateFile, Timestamp, yield_to_services};
 use morrow_types::{Address, Genesis};
@@ -15,6 +16,8 @@ use crate::client::run_async;
 use crate::output::{UsageError, print_json, print_line};
 
 const ROTATION_HEADING: &str = "Replacing a key";
+/// A cutover cannot be undone, so this limit must exclude a mistyped year.
+const MAX_CUTOVER_DELAY_DAYS: u64 = 90;
 
 /// Create an account's Ed25519 key and print its address
 ///
@@ -38,14 +41,16 @@ pub struct Arguments {
     /// The state file of each predecessor, in their order [default: PREDECESSOR.state]
     #[arg(long, value_name = "FILE", requires = "predecessor", help_heading = ROTATION_HEADING)]
     predecessor_state: Vec<PathBuf>,
-    /// When the new key takes over, such as 2027-01-08T22:00:00Z. It is rounded up by at most a few
-    /// minutes. Every copy of a predecessor must have its updated key file by then
+    /// When the new key takes over, such as 2027-01-08T22:00:00Z, at most 90 days from now. It is
+    /// rounded up by at most a few minutes. Every copy of a predecessor must have its updated key file
+    /// by then
     #[arg(long, value_name = "TIME", requires = "predecessor", help_heading = ROTATION_HEADING)]
     cutover: Option<Timestamp>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.check_paths()?;
+    arguments.check_cutover()?;
     let genesis = arguments
         .genesis
         .as_deref()
@@ -87,6 +92,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 impl Arguments {
+    fn check_cutover(&self) -> Result<()> {
+        let latest = Timestamp(get_unix_ms() + MAX_CUTOVER_DELAY_DAYS * 86_400_000);
+        if let Some(cutover) = self.cutover.filter(|cutover| *cutover > latest) {
+            bail!(UsageError(format!(
+                "--cutover {cutover} is more than {MAX_CUTOVER_DELAY_DAYS} days from now; nothing was changed. Pass a time up to {latest}"
+            )));
+        }
+        Ok(())
+    }
+
     fn check_paths(&self) -> Result<()> {
         if ![0, self.predecessor.len()].contains(&self.predecessor_state.len()) {
             bail!(UsageError(

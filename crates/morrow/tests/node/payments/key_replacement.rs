@@ -56,6 +56,24 @@ fn id_that_was_paid_before_a_rotation_is_not_paid_by_the_successor() {
 }
 
 #[test]
+fn cutover_over_90_days_ahead_is_refused_and_changes_no_file() {
+    let network = TestNetwork::initialize(&[]);
+    let old = Account::generate(&network, "old");
+    let read_files = || ["old.key", "old.key.state"].map(|name| network.read_file(name));
+    let format_command = |delay_days: i64| {
+        let flags = format_rotation(&old, delay_days * 86_400_000);
+        format!("keygen --output new.key {flags}")
+    };
+    let expected = read_files();
+    for delay_days in [45 * 365, 91] {
+        let output = network.run_client(&format_command(delay_days));
+        assert_failure(&output, 2, "more than 90 days from now");
+        assert!(read_files() == expected);
+    }
+    network.read_output(&format_command(90));
+}
+
+#[test]
 fn concurrent_rotations_leave_one_usable_successor() {
     let network = TestNetwork::start(&[]);
     for index in 0..5 {
