@@ -428,13 +428,36 @@ async fn file_that_has_read_a_block_outside_the_kept_segments_is_refused() {
         model.log.pop_if(|_| is_replaced);
         model.append_block(false);
         let (kept, recovered) = model.log.split_at(model.log.len() - 1);
-        let segments = [kept, recovered].map(|blocks| KeptSegment {
-            first: (&blocks[0].header).into(),
-            last: (&blocks[blocks.len() - 1].header).into(),
-        });
+        let segments = [kept, recovered].map(create_segment);
         assert_eq!(
             model.start_generation(0, segments.into()).await.is_err(),
             is_replaced
         );
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_payment_outside_the_kept_segments_is_listed_as_lost() {
+    let fixture = Fixture::load(4);
+    let mut model = Model::new(&fixture, &sign_payments(&fixture), 0);
+    model.send_payment().await.unwrap();
+    let abandoned_height = model.log.pop().unwrap().header.height;
+    model.append_block(false);
+    let (kept, recovered) = model.log.split_at(model.log.len() - 1);
+    let segments = [kept, recovered].map(create_segment);
+    if let Err(error) = model.start_generation(0, segments.into()).await {
+        assert!(error.to_string().contains("has replaced blocks"), "{error}");
+        panic!("known issue: the state file is refused: {error}");
+    }
+    let lost_payments = model.state_file.list_lost_payments().await.unwrap();
+    let heights = Vec::from_iter(lost_payments.iter().map(|it| it.height));
+    assert_eq!(heights, [abandoned_height]);
+}
+
+fn create_segment(blocks: &[Block]) -> KeptSegment {
+    KeptSegment {
+        first: (&blocks[0].header).into(),
+        last: (&blocks[blocks.len() - 1].header).into(),
     }
 }

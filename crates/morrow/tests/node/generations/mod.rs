@@ -346,3 +346,27 @@ fn undeclared_rollback_of_a_quorum_is_named_as_a_fork_and_repaired() {
     network.check_common_log();
     assert!(network.is_receipt_valid("original.json"));
 }
+
+/// Only validator 3 keeps the sender index of the pruned blocks, and a client needs f + 1 = 2 answers.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_generation_restores_a_sender_index_with_f_holders() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"]);
+    let address = network.read_output("keygen --output idle.key --genesis genesis.json");
+    network.start_with_retention();
+    wait_until("every validator has pruned", || {
+        (0..VALIDATOR_COUNT).all(|index| network.get_metric(index, "morrow_first_height") > 1.0)
+    });
+    network.stop_founders(Signal::TERM);
+    network.run_script("rm -f validator-[012]/data/senders-*");
+    network.start_new_generation();
+    let output = network.run_client(&format!(
+        "submit --directory . --key idle.key --reference r --receiver {} --amount 1 --currency EUR --timeout 20",
+        address.trim()
+    ));
+    assert!(
+        output.status.success(),
+        "known issue: the idle key cannot pay: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
