@@ -1,12 +1,10 @@
 //! Frames: a little-endian `u32` length, then one message. An empty frame is a heartbeat.
 //! If the highest bit of the length is set, the frame holds copies of control messages instead.
-//! If the next bit is set, it holds a [`Signal`].
+//! If the next bit is set, it holds a signal for the link itself.
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use morrow_types::{Envelope, encode};
-
-use super::path::Signal;
 
 pub const HEADER_BYTES: usize = 4;
 pub static HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; HEADER_BYTES]);
@@ -63,7 +61,7 @@ pub fn encode_copies_frame(copies: &[u8]) -> Bytes {
     add_header(COPIES_FLAG, copies)
 }
 
-pub fn encode_signal_frame(signal: &Signal) -> Bytes {
+pub fn encode_signal_frame(signal: &impl BorshSerialize) -> Bytes {
     add_header(SIGNAL_FLAG, &encode(signal))
 }
 
