@@ -6,7 +6,7 @@ While 49 of 150 validators withhold their votes, each round waits for the slowes
 put up to ten honest leaders on the skip list. The simulator took 69 to 110 ms. Timeouts tuned in it would have been tuned for the wrong network.
 
 Across the real validators, sync times and the wait for a worker correlated at 0.97, on mostly idle cores. So whole machines pause, most likely because their hosts preempt them.
-No steal time was recorded to confirm that. The slowest machine was another one in every run.
+Those runs recorded no steal time, but the later one below did. The slowest machine was another one in every run.
 
 ## The model
 
@@ -47,3 +47,32 @@ These are the predictions for `benchmark/plans/machine-model.toml` with release 
 | withhold-votes | 67 (55 to 104) | 70 (57 to 95) | 64 (58 to 84) | 586 (554 to 746) |
 | censor-deadline+repeat-shards | 71 (47 to 106) | 70 (65 to 91) | 64 (60 to 89) | 690 (638 to 889) |
 | split-vote-silent+flood-snapshots | 72 (61 to 110) | 68 (64 to 74) | 66 (59 to 83) | 770 (638 to 919) |
+
+The machines then gave these medians, in two runs each. The percentage is the prediction's error against their mean. **Eleven of 16 predictions were within 15%**, and the other five were too slow.
+The machines' steal time was 6.7% at the median, and 0.9 to 20.6% overall, which confirms the cause.
+
+| Condition | Notarize | Finalize | Stored | p50 |
+|---|---|---|---|---|
+| No faults | 27, 29 (-14%) | 35, 29 (+9%) | 31, 30 (**+18%**) | 781, 760 (-1%) |
+| withhold-votes | 71, 65 (-1%) | 63, 49 (**+25%**) | 57, 55 (+14%) | 566, 582 (+2%) |
+| censor-deadline+repeat-shards | 67, 67 (+6%) | 66, 76 (-1%) | 54, 59 (+13%) | 629, 656 (+7%) |
+| split-vote-silent+flood-snapshots | 43, 66 (**+32%**) | 73, 53 (+8%) | 47, 54 (**+31%**) | 591, 588 (**+31%**) |
+
+## The errors at 150 validators
+
+`scripts/check-machine-model` defines the runs. These are its errors with the rules of 0.4.0, for the notarize, finalize and stored round and the p50. Each is the median of 3 to 12 seeds of 7 to 20 s.
+The slot lengths and packet costs come from a prototype that had seen runs 2 to 8, and I had seen those runs' shares, so only the 31 machines are a fully independent test.
+
+| Run | `preemption_percent` 8, the default | 7, tried after the runs on 31 machines |
+|---|---|---|
+| 2, fitted | +0, +13, +5, -7% | |
+| 3, fitted | +15, +27, +28, +13% | -3, +11, +26, +9% |
+| 4, fitted | -1, +11, +13, +14% | -4, -2, +1, -1% |
+| 5, held out | +1, +14, +9, +16% | -10, -1, -11, +5% |
+| 6, held out | +21, +40, +39, +11% | +4, +19, +20, +2% |
+| 7, held out | | -17, -12, -19, -15% |
+
+**The target of 15% is missed.** The default is too slow, and 7 fits better. It is still 8 only because the simulator's tests have not run with 7. Runs 8 to 11 were not simulated.
+
+I first judged the fit by one seed, which was within 17% everywhere. But a seed's slowest machine decides its rounds: run 4's finalize round was 8% too fast with one seed, 18% too slow with three, and 11% with twelve.
+Two equal runs on real machines also differed by up to a half.
