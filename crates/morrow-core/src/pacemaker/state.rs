@@ -32,6 +32,8 @@ struct ViewTimes {
     started_at: Option<Duration>,
     /// When this validator entered the current rank of a guarded view.
     rank_entered_at: Duration,
+    /// Whether the quorum of `Ready` has taken so long that a health query was brought forward.
+    is_start_late: bool,
 }
 
 /// What decides when every timeout and deadline of a turn ends.
@@ -69,8 +71,8 @@ pub(crate) struct Pacemaker {
     backoff: Backoff,
     /// The processing delay in the latest health query.
     claimed_delay: Duration,
-    /// Whether a turn has failed since that query.
-    has_new_failure: bool,
+    /// Whether a turn has failed since that query, or has waited long for a quorum of `Ready`.
+    has_late_turn: bool,
     /// Since when the oldest quorum of votes has waited for its check.
     combining_since: Option<Duration>,
 }
@@ -91,7 +93,7 @@ impl Pacemaker {
             round_trips: RoundTripMonitor::new(io.network.validator_count),
             backoff: Backoff::new(&io.network, timing.backoff_failure_count),
             claimed_delay: Duration::ZERO,
-            has_new_failure: false,
+            has_late_turn: false,
             combining_since: None,
         }
     }
@@ -183,6 +185,21 @@ impl Pacemaker {
         }
         if self.is_ready() {
             self.open_view(io);
+        }
+        self.detect_late_start(io);
+    }
+
+    /// A late quorum of `Ready` is the first sign of slower links. Measuring them then saves the next view.
+    fn detect_late_start(&mut self, io: &mut Context) {
+        if let Some(opened_at) = self.times.opened_at
+            && self.times.started_at.is_none()
+            && !self.times.is_start_late
+            && io.poll_timer(
+                Timer::HealthQuery,
+                opened_at + self.get_delay(io, self.timing.view_timeout),
+            )
+        {
+            (self.times.is_start_late, self.has_late_turn) = (true, true);
         }
     }
 
@@ -285,12 +302,12 @@ impl Pacemaker {
     /// peers assume another processing delay of this validator.
     pub fn is_measurement_outdated(&self, io: &Context) -> bool {
         let change = self.get_processing_delay(io).abs_diff(self.claimed_delay);
-        self.has_new_failure || change > io.get_delay(DELAY_BOUND).max(self.claimed_delay) / 2
+        self.has_late_turn || change > io.get_delay(DELAY_BOUND).max(self.claimed_delay) / 2
     }
 
     /// Call when a health query is broadcast.
     pub fn record_query(&mut self, io: &Context) {
-        (self.claimed_delay, self.has_new_failure) = (self.get_processing_delay(io), false);
+        (self.claimed_delay, self.has_late_turn) = (self.get_processing_delay(io), false);
     }
 }
 
@@ -438,7 +455,7 @@ impl Pacemaker {
                     self.backoff.record_success(measured, needed_delay);
                 }
                 TurnOutcome::Failed(accusation) => {
-                    self.has_new_failure = true;
+                    self.has_late_turn = true;
                     self.backoff.record_failure(io.now, measured);
                     if let Some(accusation) = accusation {
                         self.skip_list.record_failure(io.now, accusation);

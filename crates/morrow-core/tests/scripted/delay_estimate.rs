@@ -68,3 +68,20 @@ fn failed_turns_that_no_round_trip_explains_raise_the_timeouts_slowly() {
     cluster.run_for(15_000);
     assert_eq!(cluster.get_status(0).backoff_ms, 0);
 }
+
+#[test]
+fn late_quorum_of_ready_brings_the_next_query_forward() {
+    for warmup_ms in [6000, 7000] {
+        let mut cluster = Cluster::start_all(4);
+        cluster.run_for(warmup_ms);
+        cluster.run_to_phase(990);
+        cluster.set_filter(|_, _, _| false);
+        cluster.sent.clear();
+        cluster.run_for(550);
+        assert!(
+            cluster
+                .iter_sent(0)
+                .any(|message| matches!(message, Message::HealthQuery { .. }))
+        );
+    }
+}
