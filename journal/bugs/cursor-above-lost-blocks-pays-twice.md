@@ -62,4 +62,22 @@ The expected failure `known_issue_uncertified_loss_is_noticed_after_validators_a
 
 A generation declares what it withdraws, so the timestamps and their three tests were deleted. They cost each validator 315 MB a year, and failed after wipes.
 An undeclared rollback is still noticed through the sender index (`undeclared_loss_is_noticed_after_its_height_is_pruned`), except at equal heights.
-Since the timestamps did catch that, it is no assumption: `known_issue_undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height`.
+Since the timestamps did catch that, their deletion was a regression.
+
+### Equal heights again
+
+| Rule | Result |
+|---|---|
+| A sender summary never confirms a transfer whose block is pruned | Tried, and it fails twice. The lost payment is still acknowledged, because an unconfirmed file reports its recorded payments. And the idle key of `lost_blocks_are_noticed_after_their_heights_are_pruned` pays nothing new. |
+| Link the file's last header to the first retained one | Not built. The hash chain between them is pruned, and their heights and timestamps are in order in both logs. |
+| The file is refused if f + 1 members sign another timestamp for the block of its last transfer | Chosen. |
+
+The lost log and the idle key get the same answers, so no rule in the client alone separates them. `timestamps.bin` and `is_timestamp_only` are therefore back, in the formats of 0.4.0 and at 315 MB a year.
+They need no branches, and no change to the sender index. A command with a pruned cursor makes one more request to each node.
+Release 0.4.0 also compared the timestamps of pruned imports and of a converted file's cursor. Those comparisons are not restored.
+
+`undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` tests the rule. **The case that was open in 0.4.0 stays open:** if fewer than f + 1 members have the timestamp,
+the index decides alone (`known_issue_undeclared_loss_is_noticed_after_validators_are_wiped`).
+
+The design to try next stores the block's timestamp in each sender summary. Wiped validators fetch those, and `timestamps.bin` could go. That changes the sender index's format, whose 14-byte entry has no room,
+and the peers' summary pages. Those pages are combined by choosing a height between two honest ones, whereas a timestamp needs f + 1 equal answers.

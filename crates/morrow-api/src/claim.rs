@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use morrow_crypto::{PublicKey, Signature, SignedMessage, SigningKey, verify_signature};
-use morrow_types::{LogPosition, Network, TransferId, TransferRef, encode};
+use morrow_types::{Height, LogPosition, Network, TransferId, TransferRef, encode};
 
 use crate::convert::decode_array;
 use crate::proto::submit_stream_response::Response;
@@ -47,6 +47,11 @@ impl Claim {
     pub fn from_count(sender: &PublicKey, range: Range<LogPosition>, transfer_count: u64) -> Self {
         let bounds = [range.start, range.end].map(|bound| (bound.height.0, bound.position));
         Self(encode(&(1u8, sender, bounds, transfer_count)))
+    }
+
+    /// States that the block at `height` has `timestamp_ms`.
+    pub fn from_timestamp(height: Height, timestamp_ms: u64) -> Self {
+        Self(encode(&(3u8, height.0, timestamp_ms)))
     }
 
     /// States the readiness and the finalized height of `status`, after the choice of `nonce`.

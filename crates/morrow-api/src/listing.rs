@@ -33,6 +33,7 @@ impl proto::ListTransfersRequest {
             end: Some(range.end.into()),
             is_count_only,
             waits_for_block: true,
+            is_timestamp_only: false,
         }
     }
 

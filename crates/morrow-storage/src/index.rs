@@ -63,6 +63,17 @@ impl IndexEntry {
         entry.ok_or_else(|| file.to_damage_error(get_entry_offset(height)))
     }
 
+    /// Returns the valid entries of `file`, which is the index file `number`, with their heights.
+    pub fn read_file(file: &File, number: u64) -> Result<Vec<(u64, Self)>> {
+        let count = (file.get_length()? / ENTRY_BYTES as u64).clamp(1, HEIGHTS_PER_INDEX_FILE);
+        let first_height = number * HEIGHTS_PER_INDEX_FILE;
+        let entries = Self::read_run(file, first_height..=first_height + count - 1)?;
+        let pairs = (first_height..).zip(entries);
+        Ok(pairs
+            .filter_map(|(height, entry)| Some((height, entry?)))
+            .collect())
+    }
+
     /// Reads the entries at `heights`, which are in one file. An invalid one is `None`.
     pub fn read_run(file: &File, heights: RangeInclusive<u64>) -> Result<Vec<Option<Self>>> {
         let mut entries = vec![[0; ENTRY_BYTES]; heights.clone().count()];

@@ -39,6 +39,7 @@ mod salvage;
 mod scrub;
 mod sender_index;
 mod store;
+mod timestamps;
 mod unread_frames;
 mod vote_log;
 

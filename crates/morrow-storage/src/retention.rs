@@ -12,6 +12,7 @@ use crate::layout::SegmentStart;
 use crate::log_file::FIRST_FRAME_OFFSET;
 use crate::manifest::{FirstFiles, get_segment_name, parse_segment_name};
 use crate::store::Store;
+use crate::timestamps::copy_timestamps;
 
 /// Bounds the time for which one deletion delays the data log.
 const MAX_DELETED_SEGMENTS: u32 = 8;
@@ -134,7 +135,7 @@ impl Pruner {
         if next == first {
             return Ok(());
         }
-        let names = if self.has_kept_files {
+        let mut names = if self.has_kept_files {
             let mut names = store.directory.list_files()?;
             names.retain(|name| {
                 parse_segment_name(name).is_some_and(|number| number < next.segment)
@@ -148,7 +149,13 @@ impl Pruner {
                 .collect()
         };
         let pinned_names = list_pinned_files(store)?;
+        // The segments free the space that the timestamps need.
+        names.sort_by_key(|name| parse_index_name(name));
         for name in names.iter().filter(|name| !pinned_names.contains(*name)) {
+            if let Some(number) = parse_index_name(name) {
+                // Clients need the timestamps of only f + 1 members, so a failure stops no pruning.
+                let _ = copy_timestamps(&store.directory, number);
+            }
             store.directory.remove_file(name)?;
         }
         store.directory.sync()?;

@@ -5,16 +5,17 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use morrow_api::proto;
+use morrow_api::{Claim, proto};
 use morrow_crypto::PublicKey;
 use morrow_types::{Height, LogPosition};
 use tokio::time::{Instant, timeout_at};
 use tonic::Code;
 
 use super::epoch_tracker::EpochTracker;
-use super::listing::{CountOrigin, request_page};
+use super::listing::{CountOrigin, identify_origin, request_page};
 use super::target::Target;
 use super::{CALL_TIMEOUT, Client, ClientError};
 
@@ -38,13 +39,34 @@ impl Client {
         transfer_height: Option<Height>,
         idle_heights: Range<Height>,
     ) -> Result<SenderHistory, ClientError> {
+        let request = |epochs: Arc<EpochTracker>, target: Arc<Target>| {
+            let idle_heights = idle_heights.clone();
+            async move { request_history(&epochs, &target, sender, transfer_height, idle_heights).await }
+        };
+        self.collect_histories(request).await
+    }
+
+    /// Checks that the block at `height`, which may be pruned, has `timestamp_ms`.
+    pub async fn check_block_timestamp(
+        &self,
+        height: Height,
+        timestamp_ms: u64,
+    ) -> Result<SenderHistory, ClientError> {
+        let request = |epochs, target| compare_timestamp(epochs, target, height, timestamp_ms);
+        self.collect_histories(request).await
+    }
+
+    async fn collect_histories<
+        F: Future<Output = Option<(SenderHistory, CountOrigin)>> + Send + 'static,
+    >(
+        &self,
+        send_request: impl Fn(Arc<EpochTracker>, Arc<Target>) -> F,
+    ) -> Result<SenderHistory, ClientError> {
         let (epochs, deadline) = (&self.shared.epochs, Instant::now() + CALL_TIMEOUT);
         let mut calls = FuturesUnordered::new();
         for target in self.get_targets().iter().cloned() {
-            let (epochs, idle_heights) = (epochs.clone(), idle_heights.clone());
+            let request = send_request(epochs.clone(), target.clone());
             calls.push(tokio::spawn(timeout_at(deadline, async move {
-                let request =
-                    request_history(&epochs, &target, sender, transfer_height, idle_heights);
                 Some((target.index, request.await?))
             })));
         }
@@ -131,6 +153,42 @@ async fn request_history(
         }
         next = page.end;
     }
+}
+
+/// Like [`request_history`], for [`Client::check_block_timestamp`].
+async fn compare_timestamp(
+    epochs: Arc<EpochTracker>,
+    target: Arc<Target>,
+    height: Height,
+    expected_ms: u64,
+) -> Option<(SenderHistory, CountOrigin)> {
+    let range = LogPosition::from_height(height)..LogPosition::from_height(height.plus(1));
+    let request = &proto::ListTransfersRequest {
+        is_timestamp_only: true,
+        ..proto::ListTransfersRequest::new(&PublicKey([0; 32]), range, true)
+    };
+    let call = target
+        .send_request(|mut channel| async move { channel.list_transfers(request.clone()).await });
+    let response = match call.await {
+        // Releases before 0.4.0 ignore the flag.
+        Err(reason) if is_missing_block(&reason) => Default::default(),
+        result => result.ok()?,
+    };
+    let history = match response.start_timestamp_ms {
+        0 => SenderHistory::Unavailable,
+        timestamp_ms if timestamp_ms == expected_ms => SenderHistory::Confirmed,
+        _ => SenderHistory::Contradicted,
+    };
+    let claim = Claim::from_timestamp(height, response.start_timestamp_ms);
+    let identity = target.check_identity(&response.network_id, response.validator_index);
+    let origin = identify_origin(
+        &epochs,
+        &target,
+        &claim,
+        response.signature,
+        identity.is_ok(),
+    );
+    Some((history, origin.await))
 }
 
 /// `reason` starts with a gRPC code only if the node itself has answered.

@@ -44,6 +44,17 @@ pub async fn list_transfers(
         result?;
     }
     let _permit = client.block_reads.acquire().await;
+    if request.is_timestamp_only {
+        let read =
+            move |blocks: &BlockReader| Ok(Some((blocks.read_timestamp_ms(start.height)?, 0)));
+        return Ok(Response::new(proto::ListTransfersResponse {
+            network_id: Bytes::copy_from_slice(&network_id.0),
+            validator_index,
+            end: Some(start.into()),
+            start_timestamp_ms: blocks.run_read(read).await.flatten().unwrap_or(0),
+            ..Default::default()
+        }));
+    }
     let read_page = move |blocks: &BlockReader| {
         let listing = blocks.list_transfers(&query)?;
         Ok(Some((listing.page, listing.read_bytes)))

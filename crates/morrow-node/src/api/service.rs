@@ -78,11 +78,16 @@ impl Validator for Service {
     ) -> RpcResult<proto::ListTransfersResponse> {
         let index = self.0.snapshot.get().status.index;
         let (sender, range) = request.get_ref().parse()?;
+        let is_timestamp_only = request.get_ref().is_timestamp_only;
         let mut response =
             list_transfers(&self.0.blocks, request, self.0.network.id, index.0.into()).await?;
         let page = response.get_mut();
         page.signature = page.end.map(|end| {
-            let claim = Claim::from_count(&sender, range.start..end.into(), page.transfer_count);
+            let claim = if is_timestamp_only {
+                Claim::from_timestamp(range.start.height, page.start_timestamp_ms)
+            } else {
+                Claim::from_count(&sender, range.start..end.into(), page.transfer_count)
+            };
             self.0.create_signer().sign_claim(&claim)
         });
         Ok(response)

@@ -53,6 +53,15 @@ async fn compare_with_log(
     if is_confirmed {
         return Ok(Ok(()));
     }
+    // A sender summary names only a height, which another payment of the key may have after a rollback.
+    if let Some(height) = transfer_height
+        && anchors.last_transfer_ms > 0
+    {
+        let comparison = client.check_block_timestamp(height, anchors.last_transfer_ms);
+        if comparison.await? == SenderHistory::Contradicted {
+            state_file.report_lost_blocks().await?;
+        }
+    }
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
     let history =
         client.check_sender_history(state_file.get_sender(), transfer_height, idle_heights);

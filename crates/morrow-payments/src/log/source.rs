@@ -20,6 +20,11 @@ pub trait LogSource {
         transfer_height: Option<Height>,
         idle_heights: Range<Height>,
     ) -> Result<SenderHistory>;
+    async fn check_block_timestamp(
+        &self,
+        height: Height,
+        timestamp_ms: u64,
+    ) -> Result<SenderHistory>;
 }
 
 impl LogSource for Client {
@@ -45,5 +50,13 @@ impl LogSource for Client {
         idle_heights: Range<Height>,
     ) -> Result<SenderHistory> {
         Ok(Client::check_sender_history(self, sender, transfer_height, idle_heights).await?)
+    }
+
+    async fn check_block_timestamp(
+        &self,
+        height: Height,
+        timestamp_ms: u64,
+    ) -> Result<SenderHistory> {
+        Ok(Client::check_block_timestamp(self, height, timestamp_ms).await?)
     }
 }

@@ -75,7 +75,19 @@ fn retention_removes_whole_index_files() {
         "{names:?}"
     );
     let opened = open_disk(&disk.take_durable_snapshot(), Options::default()).unwrap();
-    check_block(&opened.reader, chain.get_block(66_000)).unwrap();
+    for height in [1, 65_535, 65_536, 66_000] {
+        let expected = chain.get_block(height).certified.header.timestamp_ms;
+        assert_eq!(
+            opened.reader.read_timestamp_ms(Height(height)).unwrap(),
+            Some(expected)
+        );
+    }
+    for height in [0, 66_001, u64::MAX] {
+        assert_eq!(
+            opened.reader.read_timestamp_ms(Height(height)).unwrap(),
+            None
+        );
+    }
 }
 
 #[test]

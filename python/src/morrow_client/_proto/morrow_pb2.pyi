@@ -680,12 +680,15 @@ class ListTransfersRequest(_message.Message):
     END_FIELD_NUMBER: _builtins.int
     IS_COUNT_ONLY_FIELD_NUMBER: _builtins.int
     WAITS_FOR_BLOCK_FIELD_NUMBER: _builtins.int
+    IS_TIMESTAMP_ONLY_FIELD_NUMBER: _builtins.int
     sender: _builtins.bytes
     """The sender's Ed25519 public key."""
     is_count_only: _builtins.bool
     """Whether to omit `blocks` and `certified` from the response."""
     waits_for_block: _builtins.bool
     """Whether to wait up to 1 s for the block at `start`, if the log ends before it."""
+    is_timestamp_only: _builtins.bool
+    """Whether to ask for `start_timestamp_ms` instead of transfers."""
     @_builtins.property
     def start(self) -> Global___LogPosition:
         """The start of the range. Without it, the start of the log."""
@@ -702,10 +705,11 @@ class ListTransfersRequest(_message.Message):
         end: Global___LogPosition | None = ...,
         is_count_only: _builtins.bool = ...,
         waits_for_block: _builtins.bool = ...,
+        is_timestamp_only: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["end", b"end", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["end", b"end", "is_count_only", b"is_count_only", "sender", b"sender", "start", b"start", "waits_for_block", b"waits_for_block"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["end", b"end", "is_count_only", b"is_count_only", "is_timestamp_only", b"is_timestamp_only", "sender", b"sender", "start", b"start", "waits_for_block", b"waits_for_block"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -725,6 +729,7 @@ class ListTransfersResponse(_message.Message):
     NETWORK_ID_FIELD_NUMBER: _builtins.int
     VALIDATOR_INDEX_FIELD_NUMBER: _builtins.int
     SIGNATURE_FIELD_NUMBER: _builtins.int
+    START_TIMESTAMP_MS_FIELD_NUMBER: _builtins.int
     transfer_count: _builtins.int
     """The number of transfers."""
     is_last: _builtins.bool
@@ -733,6 +738,8 @@ class ListTransfersResponse(_message.Message):
     """The genesis digest."""
     validator_index: _builtins.int
     """The validator's member id."""
+    start_timestamp_ms: _builtins.int
+    """With `is_timestamp_only`, the timestamp of the block at `start`, which may be pruned, or 0 if it is unknown."""
     @_builtins.property
     def blocks(self) -> _containers.RepeatedCompositeFieldContainer[Global___BlockReceipts]:
         """In log order, with at most 4,096 entries in all. Each entry has its transfer, and tag 0."""
@@ -747,7 +754,7 @@ class ListTransfersResponse(_message.Message):
 
     @_builtins.property
     def signature(self) -> Global___ClaimSignature:
-        """Covers the sender, the range and `transfer_count`. Absent in an observer's response."""
+        """Covers the sender, the range and `transfer_count`, or else `start_timestamp_ms`. Absent in an observer's response."""
 
     def __init__(
         self,
@@ -760,10 +767,11 @@ class ListTransfersResponse(_message.Message):
         network_id: _builtins.bytes = ...,
         validator_index: _builtins.int = ...,
         signature: Global___ClaimSignature | None = ...,
+        start_timestamp_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["certified", b"certified", "end", b"end", "signature", b"signature"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["blocks", b"blocks", "certified", b"certified", "end", b"end", "is_last", b"is_last", "network_id", b"network_id", "signature", b"signature", "transfer_count", b"transfer_count", "validator_index", b"validator_index"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["blocks", b"blocks", "certified", b"certified", "end", b"end", "is_last", b"is_last", "network_id", b"network_id", "signature", b"signature", "start_timestamp_ms", b"start_timestamp_ms", "transfer_count", b"transfer_count", "validator_index", b"validator_index"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -281,6 +281,18 @@ impl LogSource for Model {
         height.0 as usize <= self.pruned_count
     }
 
+    async fn check_block_timestamp(
+        &self,
+        height: Height,
+        timestamp_ms: u64,
+    ) -> Result<SenderHistory> {
+        self.answer_from_index(match self.get_block(height) {
+            Some(block) if block.header.timestamp_ms == timestamp_ms => SenderHistory::Confirmed,
+            Some(_) => SenderHistory::Contradicted,
+            None => SenderHistory::Unavailable,
+        })
+    }
+
     async fn check_sender_history(
         &self,
         _: PublicKey,

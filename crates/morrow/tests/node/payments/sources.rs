@@ -419,8 +419,12 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
 }
 
 /// Repeats a payment that an undeclared rollback has lost, once its height is pruned. The surviving
-/// log is written first, and has another payment of the key below the state file's cursor.
-fn repeat_payment_after_undeclared_loss(has_same_height: bool) -> std::process::Output {
+/// log is written first, and has another payment of the key below the state file's cursor. The last
+/// `wiped_count` validators are wiped in turn before the repeat.
+fn repeat_payment_after_undeclared_loss(
+    has_same_height: bool,
+    wiped_count: usize,
+) -> std::process::Output {
     let mut network = TestNetwork::initialize(&SHORT_LIFETIME);
     network.run_script("mkdir other; cp -a validator-? other");
     let swap_logs = |network: &mut TestNetwork| {
@@ -449,20 +453,32 @@ fn repeat_payment_after_undeclared_loss(has_same_height: bool) -> std::process::
     swap_logs(&mut network);
     network.read_blocks(0, pruned_height);
     prune_blocks(&mut network, VALIDATOR_COUNT, pruned_height);
+    for index in VALIDATOR_COUNT - wiped_count..VALIDATOR_COUNT {
+        restart_with_empty_disk(&mut network, index);
+        network.wait_until_safe_to_stop(index);
+    }
     network.run_client(&lost_command)
 }
 
 #[test]
 fn undeclared_loss_is_noticed_after_its_height_is_pruned() {
-    let output = repeat_payment_after_undeclared_loss(false);
+    let output = repeat_payment_after_undeclared_loss(false, 0);
+    assert_failure(&output, 1, "has replaced blocks");
+}
+
+#[test]
+fn undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
+    let output = repeat_payment_after_undeclared_loss(true, 0);
     assert_failure(&output, 1, "has replaced blocks");
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
+fn known_issue_undeclared_loss_is_noticed_after_validators_are_wiped() {
     assert!(
-        !repeat_payment_after_undeclared_loss(true).status.success(),
+        !repeat_payment_after_undeclared_loss(true, 3)
+            .status
+            .success(),
         "known issue: the transfer of r2 confirms the lost payment r1"
     );
 }
