@@ -10,6 +10,7 @@ use morrow_sim::{Scenario, Weakening, run};
 fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
     // The gain depends on which proposers the partitions leave on the lists, and varies widely.
     let gains = [1, 2, 3].map(measure_gain_from_local_skip_lists);
+    assert!(gains.iter().all(|gain| *gain > 0.0), "gains={gains:?}");
     assert!(gains.iter().sum::<f64>() / 3.0 > 15.0, "gains={gains:?}");
 }
 
@@ -17,11 +18,14 @@ fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
 fn measure_gain_from_local_skip_lists(seed: u64) -> f64 {
     let mut scenario = generate("exclude-leaders-then-withhold", seed, 16, 30);
     scenario.duration_seconds = 600;
+    run_without_violation(&scenario);
+    // A preemption excuses failed checks, and lowers the hostile share under local lists.
+    scenario.machine.preemption_percent = 0;
     let agreed = run_without_violation(&scenario);
     scenario.weaken = Some(Weakening::LocalSkipList);
     // Rare packet loss must not turn any of the checks off.
     scenario.network.packet_loss_ppm = 5;
-    let local = morrow_sim::run_strictly(&scenario).unwrap();
+    let local = run(&scenario).unwrap();
     assert!(local.counters.retransmitted_messages > 0);
     for check in [
         "different-skip-lists",
