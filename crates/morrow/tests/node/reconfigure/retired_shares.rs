@@ -130,7 +130,7 @@ fn fork_of_an_old_quorum_does_not_verify_and_stops_the_member_that_followed_it()
         network.get_metric(3, "morrow_durable_height") > height
     });
     let output = network.run_client("archive export --data-directory validator-3/data --genesis updated.json --output fork.archive");
-    assert_failure(&output, 1, "certificate");
+    assert_failure(&output, 1, "a later generation or key excludes it");
 
     for id in [2, 4] {
         network.spawn(id, network.create_validator_command(id));
