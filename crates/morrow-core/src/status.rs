@@ -7,6 +7,7 @@ use morrow_crypto::Digest;
 use morrow_types::{HealthClaim, Height, MemberId, Offense, View};
 use serde::Serialize;
 
+use crate::flow::LaneCredit;
 use crate::io::Timer;
 use crate::pacemaker::Mode;
 use crate::voting::VotingState;
@@ -241,6 +242,9 @@ pub struct Status {
     pub has_duplicate_instance: bool,
     /// The number of submissions that await an answer.
     pub pending_transfer_count: usize,
+    /// What clients may submit now.
+    #[serde(skip)]
+    pub credit: LaneCredit,
     /// The number of keys in the duplicate window.
     pub window_key_count: usize,
     /// Validators with at least one offense, ascending.

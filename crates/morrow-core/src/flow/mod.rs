@@ -16,14 +16,15 @@ mod allocation;
 mod congestion;
 pub(crate) mod cost;
 mod lane_budgets;
+mod lane_credit;
 mod limits;
-
 mod peer_budgets;
 mod pending_batches;
 mod submissions;
 mod write_pacer;
 
 pub(crate) use self::lane_budgets::LaneBudgets;
+pub use self::lane_credit::LaneCredit;
 pub use self::limits::LaneLimits;
 pub(crate) use self::pending_batches::get_congestion_delay;
 

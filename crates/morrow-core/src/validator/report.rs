@@ -135,6 +135,7 @@ impl Validator {
                 .max(self.duplicate_instance.proven_at))
             .is_some_and(|time| now < time + DUPLICATE_INSTANCE_REPORT_PERIOD),
             pending_transfer_count: self.lanes.count_pending_transfers(),
+            credit: self.lanes.get_credit(io, self.can_admit()),
             window_key_count: self.log.get_window_key_count(),
             offenders: change
                 .iter_member_ids()
