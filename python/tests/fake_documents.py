@@ -28,7 +28,7 @@ def encode_configuration(log: FakeLog, group_key: bytes) -> bytes:
         struct.pack("<I32sQ40xI", 3, network.id, log.epoch, 6),
         struct.pack("<5Q?H", *astuple(network.parameters), True, len(members)),
         encode_list(members),
-        struct.pack("<QQ", 64_000_000, log.epoch),
+        struct.pack("<QQH", 64_000_000, log.epoch, len(log.coefficients)),
         encode_list([bytes(96)] * len(members)),
         encode_list([group_key] * len(log.coefficients)),
         encode_list([bytes(48)] * len(members)),

@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use morrow_types::{
     Inventory, MemberId, RangeList, RetainedHistory, ValidatorIndex, ValidatorSet, get_fault_count,
-    get_quorum,
 };
 use rangemap::RangeSet;
 
@@ -120,7 +119,7 @@ impl Status {
             return linked_count;
         };
         let is_independent = |member| is_in_service(member) && get_spare_count(member).is_none();
-        let supported_count = get_quorum(self.members.len()) + usize::from(spare_count);
+        let supported_count = self.quorum + usize::from(spare_count);
         linked_count.min(supported_count.max(self.count_mutual_links(is_independent)))
     }
 
@@ -163,18 +162,18 @@ impl Status {
             && claim.is_some_and(|claim| claim.spare_clock_count.is_some())
     }
 
-    /// Returns whether `quorum` linked validators stay in service if any one validator stops, and a
+    /// Returns whether a quorum of linked validators stays in service if any one validator stops, and a
     /// quorum also remains after any pending change.
-    pub fn is_safe_to_stop(&self, quorum: usize) -> bool {
+    pub fn is_safe_to_stop(&self) -> bool {
         let has_spare_member = |change: &PackageStatus| {
             change
                 .iter_absent_members(|member| self.may_lose_clock_support(change, member))
                 .count()
-                < get_fault_count(change.members.len())
+                < change.max_absent_count
         };
         self.members.contains(&self.index)
             && self.is_in_service(self.index)
-            && self.count_linked_validators(|member| self.is_in_service(member)) > quorum
+            && self.count_linked_validators(|member| self.is_in_service(member)) > self.quorum
             && self.packages.iter().all(has_spare_member)
     }
 

@@ -118,6 +118,8 @@ pub struct PackageStatus {
     pub protocol_version: u32,
     /// The next members, ascending.
     pub members: Vec<MemberId>,
+    /// How many of them can be absent while blocks continue.
+    pub max_absent_count: usize,
     /// This validator's own state, or `None` if it is not one of them.
     pub preparation: Option<Preparation>,
     /// The next members that the handover waits for, because they are silent or not prepared.
@@ -153,6 +155,8 @@ pub struct Status {
     pub epoch: u64,
     /// Its members, ascending.
     pub members: Vec<MemberId>,
+    /// The number of shares in its certificates.
+    pub quorum: usize,
     /// The members that have sent no message of the current epoch in this run. Each may still vote
     /// in an earlier one. It is empty in epoch 0 and at a follower.
     pub unconfirmed_members: Vec<MemberId>,

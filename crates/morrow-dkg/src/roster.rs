@@ -7,8 +7,8 @@ use morrow_crypto::{
     Digest, PublicKey, PublicShare, Signature, SignedMessage, SigningKey, verify_signature,
 };
 use morrow_types::{
-    Change, GenesisError, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, ValidatorIndex,
-    encode, get_fault_count, get_quorum,
+    Change, GenesisError, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, Thresholds,
+    ValidatorIndex, encode, get_default_quorum, get_fault_count,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,10 @@ pub struct RosterFile {
     #[borsh(serialize_with = "morrow_types::serialize_extension")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lanes: Option<LaneSettings>,
+    /// The quorum of the group key. `None` selects n - f.
+    #[borsh(serialize_with = "morrow_types::serialize_extension")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quorum: Option<u16>,
 }
 
 /// A validated roster.
@@ -184,6 +188,9 @@ impl Roster {
         if let Some(lanes) = &file.lanes {
             lanes.validate(file.members.len())?;
         }
+        if let Some(quorum) = file.quorum {
+            Thresholds::new(file.members.len(), quorum.into()).map_err(GenesisError::from)?;
+        }
         let mut values = BTreeSet::new();
         for card in &file.members {
             card.validate()?;
@@ -241,9 +248,13 @@ impl Roster {
         self.parties.len()
     }
 
-    /// Returns n - f, which is also the coefficient count of every polynomial.
+    /// Returns the quorum, which is also the coefficient count of every polynomial.
     pub fn get_quorum(&self) -> usize {
-        get_quorum(self.get_member_count())
+        let quorum = match &self.purpose {
+            Purpose::Genesis(file) => file.quorum.map(usize::from),
+            Purpose::Change(change) => change.get_recorded_quorum(),
+        };
+        quorum.unwrap_or(get_default_quorum(self.get_member_count()))
     }
 
     /// Returns the name of `member`, which must be in the roster.

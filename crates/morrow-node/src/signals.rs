@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use morrow_core::{PackageStatus, Participation, PeerStatus, Status, VotingState};
-use morrow_types::{MemberId, Offense, RetainedHistory, get_fault_count};
+use morrow_types::{MemberId, Offense, RetainedHistory};
 
 use crate::snapshot::Snapshot;
 
@@ -238,7 +238,7 @@ impl Snapshot {
             .filter(|id| is_staying(*id))
             .count()
             .saturating_sub(self.status.count_linked_validators(is_staying));
-        (absent.len() + unlinked_count >= get_fault_count(change.members.len())).then(|| {
+        (absent.len() + unlinked_count >= change.max_absent_count).then(|| {
             format!("a pending change can start an epoch that needs all of its other members; absent from it: {absent:?}")
         })
     }

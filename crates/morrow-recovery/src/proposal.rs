@@ -6,7 +6,7 @@ use std::sync::Arc;
 use morrow_crypto::GroupKey;
 use morrow_types::{
     Change, Configuration, GENERATION_FORMAT_VERSION, Generation, Genesis, Handover, Height,
-    KeptSegment, LogHeader, LogVerifier, get_quorum,
+    KeptSegment, LogHeader, LogVerifier,
 };
 
 use crate::validator::MAX_SKIPPED_EPOCHS;
@@ -136,7 +136,7 @@ fn find_quorum_height(generation: &Generation) -> Result<Height, RecoveryError> 
     let mut heights = Vec::from_iter(generation.reports.iter().map(|it| it.voted_height));
     heights.sort_unstable();
     let count = heights.len();
-    let quorum = get_quorum(generation.configuration.change.members.len()).max(1);
+    let quorum = generation.configuration.get_quorum().max(1);
     (heights.get(quorum - 1).copied()).ok_or(RecoveryError::TooFewReports { count, quorum })
 }
 

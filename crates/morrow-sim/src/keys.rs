@@ -9,7 +9,7 @@ use morrow_crypto::{
 };
 use morrow_types::{
     Change, Configuration, Genesis, Handover, KeyLoader, LogVerifier, Network, TransferRef,
-    TrustTable, get_quorum,
+    TrustTable,
 };
 
 use crate::random::derive_seed;
@@ -189,7 +189,15 @@ fn create_epoch_dealer<C: Curve>(
         let count = change.members.len();
         let dealing = key_seed.map_or_else(
             || genesis.clone(),
-            |seed| deal_keys::<C>(count, get_quorum(count), seed),
+            |seed| {
+                deal_keys::<C>(
+                    count,
+                    change
+                        .get_recorded_quorum()
+                        .expect("a fresh key has a record"),
+                    seed,
+                )
+            },
         );
         let create_signer = |index: usize| -> Arc<dyn Forger> {
             let identity = &identities[usize::from(change.members[index].id.0)];

@@ -7,12 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, ThresholdPublic};
 use serde::{Deserialize, Serialize};
 
-use crate::change::BASE_FORMAT_VERSION;
+use crate::change::{BASE_FORMAT_VERSION, check_equal};
 use crate::key_link::hash_key_link;
 use crate::{
     BlockBody, CertifiedHeader, Change, ChangeError, DurableBlock, EpochMember, EpochOrigin,
     Genesis, HeaderVerifier, KeyLink, LanePolicy, MAX_EARLIER_LINKS, MemberId, MerkleTree, Network,
-    hash_lane_indexes, hash_value,
+    Thresholds, hash_lane_indexes, hash_value,
 };
 
 /// The version of the peer protocol in epoch 0, which genesis does not name. It is part of the
@@ -110,6 +110,41 @@ impl Configuration {
         }
     }
 
+    /// Returns the epoch's thresholds. Its quorum is the threshold of its group key.
+    pub fn get_thresholds(&self) -> Thresholds {
+        Thresholds {
+            validator_count: self.change.members.len(),
+            quorum: self.threshold.get_quorum(),
+        }
+    }
+
+    /// Returns the number of shares in a certificate of the epoch.
+    pub fn get_quorum(&self) -> usize {
+        self.get_thresholds().get_quorum()
+    }
+
+    /// Returns the quorum of the epoch that `change` starts after this one.
+    pub fn get_next_quorum(&self, change: &Change) -> usize {
+        change.get_recorded_quorum().unwrap_or(self.get_quorum())
+    }
+
+    /// Checks that the group key has a share for each member, and the safe quorum that `change` names.
+    pub(crate) fn validate_sharing(&self) -> Result<(), ChangeError> {
+        let (member_count, quorum) = (self.change.members.len(), self.get_quorum());
+        check_equal(
+            "public share count",
+            self.threshold.get_validator_count(),
+            member_count,
+        )?;
+        check_equal(
+            "threshold",
+            quorum,
+            self.change.get_recorded_quorum().unwrap_or(quorum),
+        )?;
+        Thresholds::new(member_count, quorum)?;
+        Ok(())
+    }
+
     /// Computes the digest that the handover and the next change name.
     pub fn compute_digest(&self) -> Digest {
         let content_digest = self.compute_content_digest();
@@ -141,7 +176,7 @@ impl Configuration {
 
     /// Checks that `change` may follow this configuration.
     pub fn validate_change(&self, change: &Change) -> Result<(), ChangeError> {
-        change.validate_successor(&self.change, self.compute_digest())
+        change.validate_successor(self)
     }
 }
 

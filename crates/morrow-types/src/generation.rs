@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AdminSignature, CertifiedHeader, Change, Checkpoint, ClockState, Configuration, Genesis,
     Handover, Height, KeptSegment, LogHeader, LogVerifier, MAX_EPOCH, MemberId, MerkleTree,
-    Network, TrustError, TrustRow, TrustTable, View, encode, get_base_index, get_quorum,
-    hash_lane_indexes, hash_value,
+    Network, TrustError, TrustRow, TrustTable, View, encode, get_base_index, hash_lane_indexes,
+    hash_value,
 };
 
 /// The format of a [`Generation`].
@@ -177,7 +177,7 @@ impl Generation {
 
     /// Checks the fields against each other. It verifies no signature.
     fn validate_fields(&self) -> Result<(), GenerationError> {
-        let Configuration { change, threshold } = &*self.configuration;
+        let change = &self.configuration.change;
         let kept_header = self.get_kept_header();
         let kept_epoch = kept_header.map_or(0, |it| it.view.get_epoch());
         check_field(
@@ -202,11 +202,11 @@ impl Generation {
             change.validate_format().is_ok()
                 && change.network == self.network
                 && (kept_epoch + 1..=MAX_EPOCH).contains(&change.epoch)
-                && threshold.get_validator_count() == change.members.len(),
+                && self.configuration.validate_sharing().is_ok(),
         )?;
         check_field(
             "reports",
-            self.reports.len() >= get_quorum(change.members.len()).max(1)
+            self.reports.len() >= self.configuration.get_quorum()
                 && self.reports.is_sorted_by(|a, b| a.member < b.member)
                 && (self.reports.iter()).all(|it| change.find_index(it.member).is_some()),
         )
@@ -253,17 +253,17 @@ impl SignedGeneration {
     }
 
     /// Returns whether a quorum of the admin keys of `signers` has approved the generation.
-    pub fn is_approved_by(&self, signers: &Change) -> bool {
-        self.count_approvals(signers) >= get_quorum(signers.members.len())
+    pub fn is_approved_by(&self, signers: &Configuration) -> bool {
+        self.count_approvals(&signers.change) >= signers.get_quorum()
     }
 
     /// Checks that the generation is well-formed, and that a quorum of its own members has approved
     /// it. Anyone can list members, so the caller must also confirm the id or know the signers.
     pub fn verify(&self) -> Result<(), GenerationError> {
         self.generation.validate_fields()?;
-        let signers = &self.generation.configuration.change;
-        let count = self.count_approvals(signers);
-        let quorum = get_quorum(signers.members.len());
+        let signers = &self.generation.configuration;
+        let count = self.count_approvals(&signers.change);
+        let quorum = signers.get_quorum();
         if count < quorum {
             return Err(GenerationError::TooFewApprovals { count, quorum });
         }

@@ -11,8 +11,8 @@ use morrow_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DATA_BUDGETS, LANE_WEIGHTS, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Network,
-    SignedGeneration, TrustRow, encode, get_quorum, hash_value,
+    DATA_BUDGETS, InvalidQuorum, LANE_WEIGHTS, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS,
+    Network, SignedGeneration, Thresholds, TrustRow, encode, hash_value,
 };
 
 /// The format of a genesis without lane settings, which clients of every release can load.
@@ -154,6 +154,8 @@ pub enum GenesisError {
     DuplicateIdentity(PublicKey),
     #[error("genesis initial_seed is not the group key's signature over the transcript digest")]
     InvalidInitialSeed,
+    #[error(transparent)]
+    InvalidQuorum(#[from] InvalidQuorum),
 }
 
 /// The secrets of a network with dealer-made keys, by validator index.
@@ -165,7 +167,7 @@ pub struct DevelopmentKeys {
 }
 
 impl Genesis {
-    /// Derives a development network from `seed`. A safe network has `quorum` = [`get_quorum`].
+    /// Derives a development network from `seed`. A safe network has `quorum` in [`crate::get_quorum_range`].
     pub fn deal<C: Curve>(
         validator_count: usize,
         quorum: usize,
@@ -238,7 +240,7 @@ impl Genesis {
             self.threshold.get_validator_count(),
             count,
         )?;
-        check_equal("threshold", self.threshold.get_quorum(), get_quorum(count))?;
+        Thresholds::new(count, self.threshold.get_quorum())?;
         self.parameters.validate()?;
         if let Some(lanes) = &self.lanes {
             lanes.validate(count)?;

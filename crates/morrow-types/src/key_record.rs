@@ -12,6 +12,8 @@ use crate::{Change, MemberId};
 pub struct KeyRecord {
     /// The first epoch that uses the key.
     pub first_epoch: u64,
+    /// The number of shares that make a signature.
+    pub quorum: u16,
     /// By validator index.
     pub cards: Vec<MemberCards>,
 }

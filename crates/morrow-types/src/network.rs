@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 
-use crate::{EpochOrigin, Parameters, ValidatorIndex, encode};
+use crate::{EpochOrigin, Parameters, Thresholds, ValidatorIndex, encode};
 
 /// How long before its creation time a transfer can be ordered, to allow for client clocks.
 pub const MAX_ID_LEAD_MS: u64 = 30_000;
@@ -16,16 +16,6 @@ const DOMAIN_EPOCH: u64 = 0;
 
 pub(crate) fn encode_domain(kind: &str, scope: Digest) -> Vec<u8> {
     encode(&(kind, scope, DOMAIN_EPOCH))
-}
-
-/// Returns f, the number of Byzantine validators that `validator_count` validators tolerate.
-pub fn get_fault_count(validator_count: usize) -> usize {
-    validator_count.saturating_sub(1) / 3
-}
-
-/// Returns n - f. Two sets of 2f + 1 need not share an honest validator unless n = 3f + 1.
-pub fn get_quorum(validator_count: usize) -> usize {
-    validator_count - get_fault_count(validator_count)
 }
 
 /// How a block timestamp relates to the range in which a transfer can be ordered.
@@ -64,9 +54,17 @@ impl Network {
         Duration::from_micros(self.parameters.delay_bound_ms * 10 * u64::from(percent))
     }
 
+    /// Returns the thresholds that follow from `validator_count` and `quorum`.
+    pub fn get_thresholds(&self) -> Thresholds {
+        Thresholds {
+            validator_count: self.validator_count,
+            quorum: self.quorum,
+        }
+    }
+
     /// Returns f + 1, the size of the smallest set that must contain an honest validator.
     pub fn get_honest_threshold(&self) -> usize {
-        get_fault_count(self.validator_count) + 1
+        self.get_thresholds().get_honest_threshold()
     }
 
     /// Returns whether `index` names a validator.

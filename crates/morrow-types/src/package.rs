@@ -8,9 +8,7 @@ use morrow_crypto::{Digest, Signature, SignedMessage, verify_signature};
 use serde::{Deserialize, Serialize};
 
 use crate::change::{check_equal, check_range};
-use crate::{
-    Change, ChangeError, Configuration, MemberId, encode, get_fault_count, get_quorum, hash_value,
-};
+use crate::{Change, ChangeError, Configuration, MemberId, encode, get_fault_count, hash_value};
 
 /// A signature of a member's admin key.
 #[derive(
@@ -75,7 +73,7 @@ impl Configuration {
         self.validate_change(change)?;
         verify_quorum(
             "approval",
-            &self.change,
+            self,
             &change.get_approval_message(cards_digest),
             approvals,
         )
@@ -97,18 +95,18 @@ impl AdminSignature {
 
 fn verify_quorum(
     purpose: &'static str,
-    signers: &Change,
+    signers: &Configuration,
     message: &[u8],
     signatures: &[AdminSignature],
 ) -> Result<(), ChangeError> {
     let mut members = BTreeSet::new();
     for signature in signatures {
         let member = signature.member;
-        if !members.insert(member) || !signature.verify(signers, message) {
+        if !members.insert(member) || !signature.verify(&signers.change, message) {
             return Err(ChangeError::InvalidSignature { purpose, member });
         }
     }
-    let (count, quorum) = (members.len(), get_quorum(signers.members.len()));
+    let (count, quorum) = (members.len(), signers.get_quorum());
     if count < quorum {
         return Err(ChangeError::TooFewSignatures {
             purpose,
@@ -138,7 +136,7 @@ impl SkipList {
             previous_id = Some(id);
         }
         let message = next.get_skip_message(&self.members);
-        verify_quorum("skip", &next.change, &message, &self.signatures)
+        verify_quorum("skip", next, &message, &self.signatures)
     }
 }
 
@@ -160,17 +158,7 @@ impl Package {
     pub fn verify(&self, current: &Configuration) -> Result<(), ChangeError> {
         let Configuration { change, threshold } = &*self.configuration;
         current.verify_approvals(change, self.cards_digest, &self.approvals)?;
-        let member_count = change.members.len();
-        check_equal(
-            "public share count",
-            threshold.get_validator_count(),
-            member_count,
-        )?;
-        check_equal(
-            "threshold",
-            threshold.get_quorum(),
-            get_quorum(member_count),
-        )?;
+        self.configuration.validate_sharing()?;
         if change.has_fresh_key() {
             if threshold.get_group_key() == current.threshold.get_group_key() {
                 return Err(ChangeError::ReusedGroupKey);
@@ -179,7 +167,7 @@ impl Package {
             return Err(ChangeError::WrongSharing);
         }
         let message = self.configuration.get_readiness_message();
-        verify_quorum("readiness", change, &message, &self.readiness)?;
+        verify_quorum("readiness", &self.configuration, &message, &self.readiness)?;
         self.skip_list.verify(&self.configuration)?;
         let is_ready = |id| {
             self.readiness

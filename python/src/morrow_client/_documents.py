@@ -29,6 +29,7 @@ class Configuration:
     # Both by member id.
     identities: Mapping[int, bytes]
     admin_keys: Mapping[int, bytes]
+    quorum: int
     # The client needs none of these for epoch 0.
     digest: bytes = b""
     group_key: bytes = b""
@@ -170,13 +171,23 @@ def _read_configuration(reader: _Reader) -> Configuration:
     reader.read_bytes(8 if version >= _DATA_BUDGET_FORMAT_VERSION else 0)
     key_epoch = None
     if version >= _KEY_RECORD_FORMAT_VERSION:
-        key_epoch, _cards = reader.read_integer(8), reader.read_list(96)
-    group_key, _public_shares = reader.read_list(96)[:96], reader.read_list(48)
+        key_epoch, _quorum = reader.read_integer(8), reader.read_integer(2)
+        _cards = reader.read_list(96)
+    polynomial, _public_shares = reader.read_list(96), reader.read_list(48)
+    group_key, quorum = polynomial[:96], len(polynomial) // 96
     digest = hash_value("morrow/v1/configuration", reader.data[start : reader.offset])
     if key_epoch == epoch:
         digest = hash_value("morrow/v1/key-link", digest + group_key)
     return Configuration(
-        epoch, parameters, next_member_id, identities, admin_keys, digest, group_key, version
+        epoch,
+        parameters,
+        next_member_id,
+        identities,
+        admin_keys,
+        quorum,
+        digest,
+        group_key,
+        version,
     )
 
 

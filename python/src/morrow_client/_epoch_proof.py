@@ -20,7 +20,7 @@ from ._hedging import FETCH_ERRORS, start_thread
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .errors import ProofError
-from .network import get_fault_count
+from .network import get_fault_count, get_min_quorum
 
 _OBSERVER_INDEX = 2**32 - 1
 _CALL_TIMEOUT_S = 5.0
@@ -62,7 +62,7 @@ class EpochProver:
             self.start_proof()
 
     def has_enough_nodes(self) -> bool:
-        return len(self._connections) >= _get_quorum(len(self.membership.latest.identities))
+        return len(self._connections) >= self.membership.latest.quorum
 
     def _run_proof(self) -> bool:
         with self._proof_lock:
@@ -106,8 +106,8 @@ class EpochProver:
             elif not is_observer and not latest.has_departed(connection.index):
                 others.add(connection)
         return self.membership.knows_current_members() and len(ready) >= max(
-            _get_quorum(len(identities)),
-            _get_quorum(len(ready) + len(others & awaited)),
+            latest.quorum,
+            get_min_quorum(len(ready) + len(others & awaited)),
             get_fault_count(len(ready) + len(others)) + 1,
         )
 
@@ -142,7 +142,3 @@ class EpochProver:
         finally:
             if has_lock:
                 self._fetch_lock.release()
-
-
-def _get_quorum(count: int) -> int:
-    return count - get_fault_count(count)

@@ -10,7 +10,7 @@ from ._ed25519 import verify_signature
 from ._encoding import encode_text
 from .errors import ProofError, StoppedError
 from .header import Header
-from .network import Network, get_fault_count
+from .network import Network
 
 MAX_MEMBER_IDS = 512
 
@@ -21,7 +21,9 @@ class Membership:
     def __init__(self, network: Network) -> None:
         self.network = network
         founders = dict(enumerate(network.identities))
-        self.latest = Configuration(0, network.parameters, len(founders), founders, founders)
+        self.latest = Configuration(
+            0, network.parameters, len(founders), founders, founders, network.quorum
+        )
         self.stop_error: StoppedError | None = None
 
     def is_outdated_by(self, header: Header) -> bool:
@@ -55,9 +57,11 @@ class Membership:
                 self.apply_handover(generation.kept_handover)
         message = encode_text("morrow/v1/generation-approval") + generation.id
         epoch, admin_keys = self.latest.epoch, self.latest.admin_keys
+        quorum = self.latest.quorum
         if epoch < self.network.generation_epoch:
             # No node of a sibling generation serves the handover into this one.
             epoch, admin_keys = self.network.generation_epoch, self.network.generation_admins
+            quorum = self.network.generation_quorum
         approval_count = sum(
             verify_signature(key, message, generation.approvals[member_id])
             for member_id, key in admin_keys.items()
@@ -67,7 +71,7 @@ class Membership:
             generation.network_id == self.network.id
             and generation.min_timestamp_ms > self.network.trust.rows[-1].min_timestamp_ms
             and epoch >= self.network.trust.epoch
-            and approval_count >= len(admin_keys) - get_fault_count(len(admin_keys))
+            and approval_count >= quorum
         )
 
     def check_recoveries(self, header: Header, lane_indexes: Sequence[int]) -> None:

@@ -73,11 +73,16 @@ class Network:
     # By member id, the admin keys of the file's latest generation, and the epoch that it starts.
     generation_admins: Mapping[int, bytes] = field(default_factory=dict, repr=False, compare=False)
     generation_epoch: int = field(default=0, repr=False)
+    generation_quorum: int = field(default=0, repr=False)
+    # The shares in a certificate of epoch 0. A value of 0 selects n - f.
+    quorum: int = field(default=0, repr=False)
     trust: TrustTable = field(init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
         rows = (TrustRow(1, self.id, self.group_key), *self.later_rows)
         object.__setattr__(self, "trust", TrustTable(rows))
+        default_quorum = self.validator_count - get_fault_count(self.validator_count)
+        object.__setattr__(self, "quorum", self.quorum or default_quorum)
 
     @classmethod
     def load(cls, path: StrPath) -> Self:
@@ -110,7 +115,7 @@ class Network:
         ]
         network_id = hash_value("morrow/v1/genesis", b"".join(parts))
         identities = tuple(member[-32:] for member in members)
-        generation_epoch, generation_admins = _read_generation_admins(genesis)
+        generation_epoch, generation_admins, generation_quorum = _read_generation_admins(genesis)
         return cls(
             network_id,
             polynomial[0],
@@ -121,6 +126,8 @@ class Network:
             later_rows=read_rows(genesis),
             generation_admins=generation_admins,
             generation_epoch=generation_epoch,
+            generation_quorum=generation_quorum,
+            quorum=len(polynomial),
         )
 
     @property
@@ -135,6 +142,11 @@ class Network:
 
 def get_fault_count(validator_count: int) -> int:
     return (validator_count - 1) // 3
+
+
+def get_min_quorum(validator_count: int) -> int:
+    """Returns the smallest size at which two sets of validators share an honest one."""
+    return (validator_count + get_fault_count(validator_count)) // 2 + 1
 
 
 def _check_range(name: str, value: int, limits: tuple[int, int]) -> int:
@@ -178,23 +190,25 @@ def _read_threshold(genesis: Record, validator_count: int) -> tuple[list[bytes],
     record = genesis.get_record("threshold", "polynomial public_shares")
     polynomial = record.get_bytes_list("polynomial", 96)
     public_shares = record.get_bytes_list("public_shares", 48)
-    quorum = validator_count - get_fault_count(validator_count)
-    if (len(polynomial), len(public_shares)) != (quorum, validator_count):
+    min_quorum = get_min_quorum(validator_count)
+    max_quorum = validator_count - get_fault_count(validator_count)
+    if not min_quorum <= len(polynomial) <= max_quorum or len(public_shares) != validator_count:
         raise FormatError(
             f"genesis has {len(polynomial)} coefficients and {len(public_shares)} public shares, "
-            f"expected {quorum} and {validator_count}"
+            f"expected {min_quorum} to {max_quorum} and {validator_count}"
         )
     return polynomial, public_shares
 
 
-def _read_generation_admins(genesis: Record) -> tuple[int, dict[int, bytes]]:
+def _read_generation_admins(genesis: Record) -> tuple[int, dict[int, bytes], int]:
     has_documents = genesis.has_field("generations")
     documents = genesis.get_records("generations", "generation approvals") if has_documents else []
     if not documents:
-        return 0, {}
+        return 0, {}, 0
     generation = documents[-1].get_record("generation", "configuration", ANY_FIELDS)
     configuration = generation.get_record("configuration", "change threshold")
     change = configuration.get_record("change", "epoch members", ANY_FIELDS)
     members = change.get_records("members", "id admin_key", ANY_FIELDS)
     keys = {it.get_integer("id", 16): it.get_bytes("admin_key", 32) for it in members}
-    return change.get_integer("epoch", 64), keys
+    polynomial, _public_shares = _read_threshold(configuration, len(members))
+    return change.get_integer("epoch", 64), keys, len(polynomial)

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use morrow_core::{LaneLimits, encode_fragments, get_shard_threshold};
+use morrow_core::{LaneLimits, encode_fragments};
 use morrow_types::{
     BatchId, DurableBlock, HashedBatch, MAX_BATCH_BYTES, Message, ValidatorSet, get_first_index,
 };
@@ -104,8 +104,8 @@ impl Attack for UnpacedLanes {
         if self.tactic == Tactic::WaitingShards {
             // Each shard takes memory for a whole lease, so a low rate is enough.
             self.send_at += member.get_delay(SEND_PERIOD * 16);
-            let shard_length =
-                member.random.usize(..MAX_BATCH_BYTES) / get_shard_threshold(&member.network);
+            let shard_length = member.random.usize(..MAX_BATCH_BYTES)
+                / member.network.get_thresholds().get_shard_threshold();
             for to in self.targets.iter() {
                 let shard = forge_fragment(member, member.index, to, shard_length);
                 member.send_to(to, shard);

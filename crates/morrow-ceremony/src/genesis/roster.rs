@@ -15,6 +15,7 @@ pub fn create_roster(
     card_paths: &[PathBuf],
     parameters: Parameters,
     lanes: Option<LaneSettings>,
+    quorum: Option<u16>,
     output_path: &Path,
 ) -> Result<Roster> {
     let members: Vec<_> = card_paths
@@ -26,6 +27,7 @@ pub fn create_roster(
         parameters,
         lanes,
         members,
+        quorum,
     })?;
     roster.check_writable()?;
     create_public_file(output_path, format_json(&roster.get_file())?)?;
@@ -46,6 +48,7 @@ pub fn describe_roster(roster: &Roster) -> Result<String> {
         "Parameters: {}",
         serde_json::to_string(&file.parameters)?
     ));
+    lines.push(format!("Quorum: {}", roster.get_quorum()));
     if let Some(lanes) = &file.lanes {
         lines.push(format!("Lanes: {}", serde_json::to_string(lanes)?));
     }

@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use morrow_dkg::ProposedChange;
-use morrow_types::{Change, EpochMember, Parameters, get_fault_count, get_quorum};
+use morrow_types::{Change, EpochMember, Parameters, get_fault_count};
 
 use crate::report::describe_skip_cost;
 
@@ -57,8 +57,8 @@ pub fn describe_change(proposed: &ProposedChange) -> String {
     }
     lines.extend(describe_differences(
         "the network",
-        list_network_properties(current),
-        list_network_properties(next),
+        list_network_properties(current, proposed.current.get_quorum()),
+        list_network_properties(next, proposed.current.get_next_quorum(next)),
     ));
     lines.push(if next.has_fresh_key() {
         "- Replaces the group key and every share. Offline verifiers then need `morrow genesis update`.".to_owned()
@@ -115,7 +115,7 @@ fn list_member_properties(member: &EpochMember) -> Properties {
     ]
 }
 
-fn list_network_properties(change: &Change) -> Properties {
+fn list_network_properties(change: &Change, quorum: usize) -> Properties {
     let Parameters {
         block_interval_ms,
         delay_bound_ms,
@@ -126,7 +126,7 @@ fn list_network_properties(change: &Change) -> Properties {
     let member_count = change.members.len();
     vec![
         ("member count", member_count.to_string()),
-        ("quorum", get_quorum(member_count).to_string()),
+        ("quorum", quorum.to_string()),
         (
             "tolerated fault count",
             get_fault_count(member_count).to_string(),

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use morrow_types::{Change, MemberId, RangeList, get_fault_count, get_quorum};
+use morrow_types::{Change, MemberId, RangeList, get_default_quorum, get_fault_count};
 
 use super::network::RunningNetwork;
 
@@ -73,7 +73,7 @@ pub(super) fn check_sender_index(
     }
     // A relayed claim can be seconds old, so it does not stand in for a listed member that is down.
     let is_list_short = network.connectors.len() < claims.len();
-    if is_list_short && claims.values().flatten().count() < get_quorum(claims.len()) {
+    if is_list_short && claims.values().flatten().count() < get_default_quorum(claims.len()) {
         add_relayed_claims(network, &mut claims);
     }
     check_index_holders(
@@ -138,7 +138,7 @@ fn check_index_holders(
         }
         let answer_count = claims.values().flatten().count();
         ensure!(
-            answer_count >= get_quorum(claims.len()),
+            answer_count >= get_default_quorum(claims.len()),
             "only {answer_count} of {} members have reported their sender index of pruned blocks, which is too few to \
              show that new keys can pay after this change. Use --nodes or --directory with a list of all members",
             claims.len()

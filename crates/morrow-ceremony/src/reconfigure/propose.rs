@@ -39,6 +39,8 @@ pub struct Settings {
     pub protocol_version: Option<u32>,
     /// The limit on the data of all lanes together, in bytes per second.
     pub data_budget: Option<u64>,
+    /// The number of shares in a certificate. If the member count changes, `None` selects n - f.
+    pub quorum: Option<u16>,
     /// Lane weights by member id.
     pub lane_weights: Vec<(u16, u16)>,
     /// Limits in bytes per second by member id. `None` removes a limit.
@@ -73,6 +75,9 @@ pub fn propose_change(
     }
     if !cards.is_empty() {
         change.set_fresh_key(select_member_cards(&current.change, &change, &cards)?);
+        if change.members.len() == current.change.members.len() {
+            change.set_quorum(current.get_quorum() as u16)?;
+        }
     }
     request.settings.apply_settings(&mut change)?;
     ensure!(
@@ -121,6 +126,11 @@ impl Settings {
         change.protocol_version = self.protocol_version.unwrap_or(change.protocol_version);
         if let Some(budget) = self.data_budget {
             change.set_data_budget(budget);
+        }
+        if let Some(quorum) = self.quorum {
+            change
+                .set_quorum(quorum)
+                .context("--quorum requires the members' cards")?;
         }
         for &(id, weight) in &self.lane_weights {
             find_member(change, id)

@@ -6,9 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Signature, hash_parts};
 use morrow_dkg::ProposedChange;
-use morrow_types::{
-    AdminSignature, Change, Configuration, EpochMember, Generation, MemberId, get_quorum,
-};
+use morrow_types::{AdminSignature, Configuration, EpochMember, Generation, MemberId};
 
 use super::description::{format_member, format_members};
 use super::{AdminSigner, KeyStore, SigningOutcome};
@@ -22,7 +20,7 @@ pub struct SignatureSet<'a> {
     purpose: &'static str,
     /// Distinguishes the files of several messages that have one purpose.
     file_suffix: String,
-    signers: &'a Change,
+    signers: &'a Configuration,
     message: Vec<u8>,
 }
 
@@ -32,7 +30,7 @@ impl<'a> SignatureSet<'a> {
             channel,
             purpose: "approval",
             file_suffix: String::new(),
-            signers: &proposed.current.change,
+            signers: &proposed.current,
             message: proposed
                 .change
                 .get_approval_message(proposed.compute_cards_digest()),
@@ -44,7 +42,7 @@ impl<'a> SignatureSet<'a> {
             channel,
             purpose: "readiness",
             file_suffix: String::new(),
-            signers: &next.change,
+            signers: next,
             message: next.get_readiness_message(),
         }
     }
@@ -56,7 +54,7 @@ impl<'a> SignatureSet<'a> {
             channel,
             purpose: "skip",
             file_suffix: format!("-{}", hex::encode(&hash_parts(&[&message]).0[..8])),
-            signers: &next.change,
+            signers: next,
             message,
         }
     }
@@ -66,19 +64,19 @@ impl<'a> SignatureSet<'a> {
             channel,
             purpose: "generation-approval",
             file_suffix: format!("-{}", hex::encode(&generation.compute_id().0[..8])),
-            signers: &generation.configuration.change,
+            signers: &generation.configuration,
             message: generation.get_approval_message(),
         }
     }
 
     pub fn get_quorum(&self) -> usize {
-        get_quorum(self.signers.members.len())
+        self.signers.get_quorum()
     }
 
     /// Returns the valid signatures, and the members that have none.
     pub fn read_signatures(&self) -> (Vec<AdminSignature>, Vec<&'a EpochMember>) {
         let (mut signatures, mut missing) = (Vec::new(), Vec::new());
-        for member in &self.signers.members {
+        for member in &self.signers.change.members {
             let path = self.channel.join(self.get_file_name(member.id));
             match self.read_signature(&path, member.id) {
                 Ok(signature) => signatures.push(signature),
@@ -104,7 +102,7 @@ impl<'a> SignatureSet<'a> {
     }
 
     pub fn describe_progress(&self, missing: &[&EpochMember]) -> String {
-        let total = self.signers.members.len();
+        let total = self.signers.change.members.len();
         format!(
             "{} of {total} {} signatures, and a quorum is {}. Missing: {}",
             total - missing.len(),
@@ -121,8 +119,12 @@ impl<'a> SignatureSet<'a> {
         signer: &AdminSigner,
         store: Option<&KeyStore>,
     ) -> Result<SigningOutcome> {
-        let member = (self.signers.find_member(member))
-            .with_context(|| format!("member {member} is not in epoch {}", self.signers.epoch))?;
+        let member = (self.signers.change.find_member(member)).with_context(|| {
+            format!(
+                "member {member} is not in epoch {}",
+                self.signers.change.epoch
+            )
+        })?;
         let identity = store.and_then(|store| store.keys.find_identity(member.admin_key));
         let Some(signature) = signer.sign_message(member.admin_key, identity, &self.message)?
         else {
@@ -153,7 +155,7 @@ impl<'a> SignatureSet<'a> {
             signature: parse_signature(read_untrusted_file(path, MAX_SIGNATURE_FILE_BYTES)?)?,
         };
         ensure!(
-            signature.verify(self.signers, &self.message),
+            signature.verify(&self.signers.change, &self.message),
             "it is damaged, forged or for another change"
         );
         Ok(signature)

@@ -203,7 +203,7 @@ impl EpochTracker {
                 let epoch = tracker.lock_trust().get_current_epoch().cloned();
                 let result = match epoch {
                     // This quorum need share no honest member with one of an earlier epoch.
-                    Some(epoch) => (quorum.find_quorum_height(&epoch.configuration.change))
+                    Some(epoch) => (quorum.find_quorum_height(&epoch.configuration))
                         .map(|height| height.max(epoch.handover_height)),
                     None => Err(format!(
                         "no validator has signed its status in epoch {} or later",

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use morrow_api::OBSERVER_INDEX;
 use morrow_api::proto::GetStatusResponse;
-use morrow_types::{Configuration, LogVerifier, Network, get_quorum};
+use morrow_types::{Configuration, LogVerifier, Network};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Connector;
@@ -111,11 +111,11 @@ impl NodeSurvey {
 
     /// Describes a list that names fewer than a quorum of the current members of `genesis`'s network.
     pub fn describe_missing_quorum(&self, genesis: &Network) -> Option<String> {
-        let member_count = (self.configuration.as_ref())
-            .map_or(genesis.get_founder_count(), |latest| {
-                latest.change.members.len()
-            });
-        let (count, quorum) = (self.listed_member_count, get_quorum(member_count));
+        let (member_count, quorum) = match &self.configuration {
+            Some(latest) => (latest.change.members.len(), latest.get_quorum()),
+            None => (genesis.get_founder_count(), genesis.quorum),
+        };
+        let count = self.listed_member_count;
         (count < quorum).then(|| {
             format!(
                 "the node list has {count} of {member_count} members under their own index, expected at least {quorum}"

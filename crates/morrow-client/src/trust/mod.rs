@@ -10,7 +10,7 @@ use std::sync::Arc;
 pub(crate) use expiry::ExpiryRule;
 use morrow_types::{
     ClockState, Configuration, Genesis, Handover, Height, LogHeader, LogVerifier, Network,
-    SignedGeneration, TrustError, get_quorum, hash_lane_indexes,
+    SignedGeneration, TrustError, hash_lane_indexes,
 };
 #[cfg(feature = "transport")]
 pub(crate) use status_quorum::{StatusQuorum, StatusReport};
@@ -82,7 +82,7 @@ impl TrustState {
         let mut network = self.network;
         if let Some(VerifiedEpoch { configuration, .. }) = &self.latest {
             network.validator_count = configuration.change.members.len();
-            network.quorum = get_quorum(network.validator_count);
+            network.quorum = configuration.get_quorum();
             network.parameters = configuration.change.parameters;
         }
         network
@@ -100,7 +100,7 @@ impl TrustState {
         let has_ended = generation.network == self.network.id
             && generation.min_timestamp_ms > min_timestamp_ms
             && (self.get_current_epoch())
-                .is_some_and(|it| signed.is_approved_by(&it.configuration.change));
+                .is_some_and(|it| signed.is_approved_by(&it.configuration));
         if has_ended {
             return Err(StopCause::GenerationEnded {
                 kept_height: generation.get_kept_height(),

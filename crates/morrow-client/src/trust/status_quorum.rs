@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use morrow_api::Claimant;
-use morrow_types::{Change, Height, MemberId, get_fault_count, get_quorum};
+use morrow_types::{Configuration, Height, MemberId, get_fault_count, get_quorum_range};
 
 /// What one listed node has answered.
 #[derive(Clone, Copy)]
@@ -33,9 +33,10 @@ pub struct StatusQuorum {
 }
 
 impl StatusQuorum {
-    /// Returns the lowest finalized height that a quorum of the members of `change` does not
+    /// Returns the lowest finalized height that a quorum of the members of `configuration` does not
     /// exceed, if the reports show that those are the current members.
-    pub fn find_quorum_height(&self, change: &Change) -> Result<Height, String> {
+    pub fn find_quorum_height(&self, configuration: &Configuration) -> Result<Height, String> {
+        let (change, quorum) = (&configuration.change, configuration.get_quorum());
         let identities = BTreeSet::from_iter(change.get_identities());
         let (mut heights, mut node_count) = (BTreeMap::new(), 0);
         let mut unreachable_count = 0;
@@ -60,9 +61,8 @@ impl StatusQuorum {
         let list_threshold = if self.is_complete {
             honest_threshold
         } else {
-            honest_threshold.max(get_quorum(node_count))
+            honest_threshold.max(*get_quorum_range(node_count).start())
         };
-        let quorum = get_quorum(identities.len());
         let (ready_count, required_count) = (heights.len(), quorum.max(list_threshold));
         if ready_count < required_count {
             return Err(format!(

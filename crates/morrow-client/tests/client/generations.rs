@@ -323,7 +323,7 @@ fn only_a_quorum_of_the_latest_admins_ends_a_generation() {
         signed.approvals[1],
         signed.approvals[1],
     ];
-    assert!(!signed.is_approved_by(&Configuration::from_genesis(&log.genesis).change));
+    assert!(!signed.is_approved_by(&Configuration::from_genesis(&log.genesis)));
     assert_eq!(founders.check_generation(&signed), Ok(()));
 }
 

@@ -47,6 +47,7 @@ impl PendingChange {
                 protocol_version: configuration.change.protocol_version,
                 unprepared: members.clone(),
                 members,
+                max_absent_count: configuration.get_thresholds().get_max_absent_count(),
                 preparation: None,
                 skipped: Vec::new(),
                 reported: Vec::new(),

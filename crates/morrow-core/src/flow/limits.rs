@@ -36,11 +36,6 @@ pub struct LaneLimits {
 }
 
 impl LaneLimits {
-    /// Returns the number of reports that make a batch available.
-    pub fn get_availability_threshold(network: &Network) -> usize {
-        network.quorum - network.validator_count / 15
-    }
-
     /// Returns the limits for `network`.
     pub fn new(network: &Network) -> Self {
         let lane_count = network.validator_count;
@@ -51,8 +46,7 @@ impl LaneLimits {
             base_window_bytes: ((40 << 20) / lane_count).min(1 << 20),
             shared_window_bytes: 2 << 20,
             receiver_rate_percent: 106,
-            // A leader then need not wait for the reports of the slowest fifteenth.
-            availability_threshold: Self::get_availability_threshold(network),
+            availability_threshold: network.get_thresholds().get_availability_threshold(),
             get_guaranteed_memory: |share| share,
             pool_bytes: 128 << 20,
             select_withdrawn: |restarted| restarted,

@@ -9,12 +9,15 @@ use morrow_types::{
     Batch, Fragment, MerkleTree, Message, Network, ValidatorSet, encode, hash_leaf,
 };
 
-use crate::flow::cost::{get_max_direct_bytes, get_shard_length, get_shard_threshold};
+use crate::flow::cost::{get_max_direct_bytes, get_shard_length};
 use crate::io::Context;
 
 /// Splits `batch` into one fragment per validator. `None` if the codec refuses the network's size.
 pub fn encode_fragments(network: &Network, batch: &Batch) -> Option<Vec<Fragment>> {
-    let (mut bytes, threshold) = (encode(batch), get_shard_threshold(network));
+    let (mut bytes, threshold) = (
+        encode(batch),
+        network.get_thresholds().get_shard_threshold(),
+    );
     let shard_length = get_shard_length(network, bytes.len());
     bytes.resize(shard_length * threshold, 0);
     let recovery_count = network.validator_count - threshold;

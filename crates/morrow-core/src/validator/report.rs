@@ -82,6 +82,7 @@ impl Validator {
             participation: Participation::Member,
             epoch: io.network.get_epoch(),
             members: change.iter_member_ids().collect(),
+            quorum: io.network.quorum,
             unconfirmed_members: Vec::new(),
             is_epoch_outdated: false,
             packages: Vec::new(),

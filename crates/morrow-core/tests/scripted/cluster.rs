@@ -115,7 +115,8 @@ impl Cluster {
     }
 
     pub fn new(count: usize, parameters: Parameters) -> Self {
-        let (genesis, keys) = Genesis::deal::<Model>(count, get_quorum(count), parameters, [7; 32]);
+        let (genesis, keys) =
+            Genesis::deal::<Model>(count, get_default_quorum(count), parameters, [7; 32]);
         let network = genesis.to_network();
         let create_node = |index: usize| {
             let disk = MemoryDisk::new();

@@ -138,12 +138,12 @@ fn pause_of_the_process_is_no_disk_stall() {
 #[test]
 fn returning_validator_is_not_healthy_until_it_has_the_blocks_that_it_missed() {
     let mut cluster = Cluster::start_all(4);
-    cluster.run_until(|cluster| cluster.get_status(1).is_safe_to_stop(3));
+    cluster.run_until(|cluster| cluster.get_status(1).is_safe_to_stop());
     cluster.nodes[0].is_data_held = true;
     cluster.run_for(30_000);
     let height = cluster.get_status(1).durable_height;
     assert!(cluster.get_status(0).durable_height.plus(15) < height);
     cluster.nodes[0].is_data_held = false;
-    cluster.run_until(|cluster| cluster.get_status(1).is_safe_to_stop(3));
+    cluster.run_until(|cluster| cluster.get_status(1).is_safe_to_stop());
     assert!(cluster.get_status(0).durable_height >= height);
 }

@@ -211,11 +211,11 @@ fn healthy_peer_count_follows_a_crash_and_a_wipe() {
     wipe_and_start(&mut cluster, 0);
     cluster.run_for(20);
     assert_eq!(cluster.get_status(1).healthy_peer_count, 5);
-    assert!(cluster.get_status(1).is_safe_to_stop(5));
-    assert!(!cluster.get_status(0).is_safe_to_stop(5));
+    assert!(cluster.get_status(1).is_safe_to_stop());
+    assert!(!cluster.get_status(0).is_safe_to_stop());
     cluster.cut_power(6);
     cluster.run_for(10_000);
-    assert!(!cluster.get_status(1).is_safe_to_stop(5));
+    assert!(!cluster.get_status(1).is_safe_to_stop());
     assert_eq!(cluster.get_status(1).healthy_peer_count, 4);
     cluster.heal();
     cluster.run_until(|cluster| cluster.get_status(1).healthy_peer_count == 5);

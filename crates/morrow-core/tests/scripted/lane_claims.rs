@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use morrow_core::get_shard_threshold;
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index};
@@ -22,7 +21,7 @@ pub fn assert_within_base_window(cluster: &Cluster, lane: usize) {
 
 /// Returns a shard for validator 0 which claims that `batch` has `byte_count` bytes.
 pub fn create_inflated_shard(network: &Network, batch: BatchId, byte_count: usize) -> Message {
-    let threshold = get_shard_threshold(network);
+    let threshold = network.get_thresholds().get_shard_threshold();
     let data = vec![7; byte_count / threshold];
     let tree = MerkleTree::new(vec![hash_leaf(&data); network.validator_count]);
     Message::Fragment(Arc::new(Fragment {

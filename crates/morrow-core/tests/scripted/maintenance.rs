@@ -12,8 +12,7 @@ use crate::cluster::{Cluster, to_member};
 use crate::health::wipe_and_start;
 
 fn count_safe_validators(cluster: &Cluster) -> usize {
-    let is_safe =
-        |index: &usize| (cluster.get_status(*index)).is_safe_to_stop(cluster.network.quorum);
+    let is_safe = |index: &usize| (cluster.get_status(*index)).is_safe_to_stop();
     (0..cluster.nodes.len()).filter(is_safe).count()
 }
 
@@ -106,7 +105,7 @@ fn split_clocks_forbid_a_stop_while_a_change_removes_the_spare_clock() {
     wait_until_safe(&mut cluster);
     (3..7).for_each(|index| cluster.nodes[index].clock_error_ms = -60_000);
     cluster.run_for(25_000);
-    cluster.run_until(|cluster| cluster.get_status(0).is_safe_to_stop(5));
+    cluster.run_until(|cluster| cluster.get_status(0).is_safe_to_stop());
     let mut status = cluster.get_status(0);
     for (last_member, is_safe) in [(6, true), (7, false)] {
         status.packages = vec![morrow_core::PackageStatus {
@@ -115,12 +114,13 @@ fn split_clocks_forbid_a_stop_while_a_change_removes_the_spare_clock() {
             activation_ms: 0,
             protocol_version: 5,
             members: (0..6).chain([last_member]).map(to_member).collect(),
+            max_absent_count: 2,
             preparation: None,
             unprepared: Vec::new(),
             skipped: Vec::new(),
             reported: Vec::new(),
         }];
-        assert_eq!(status.is_safe_to_stop(5), is_safe);
+        assert_eq!(status.is_safe_to_stop(), is_safe);
     }
 }
 
@@ -152,7 +152,7 @@ fn offender_does_not_count_at_a_validator_that_has_lost_its_evidence() {
         wipe_and_start(&mut cluster, index);
         cluster.run_until(|cluster| cluster.get_status(index).has_retained_history);
         cluster.run_for(10_000);
-        assert!(!cluster.get_status(index).is_safe_to_stop(3));
+        assert!(!cluster.get_status(index).is_safe_to_stop());
         assert_eq!(
             get_reader(&cluster, index).read_evidence().unwrap().len(),
             1
@@ -343,6 +343,7 @@ fn wipe_leaves_enough_holders_of_the_index_for_a_pending_change() {
             activation_ms: 0,
             protocol_version: 5,
             members: next_ids.map(MemberId).to_vec(),
+            max_absent_count: morrow_types::get_fault_count(next_ids.len()),
             preparation: None,
             unprepared: Vec::new(),
             skipped: Vec::new(),

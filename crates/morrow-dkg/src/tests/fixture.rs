@@ -39,6 +39,7 @@ pub fn create_roster_file(secrets: &[MemberSecret]) -> RosterFile {
         .unwrap()
     };
     RosterFile {
+        quorum: None,
         format_version: FORMAT_VERSION,
         lanes: None,
         parameters: Parameters::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use morrow_crypto::Bls;
-use morrow_types::{Channel, Genesis, MemberId, Parameters, get_quorum};
+use morrow_types::{Channel, Genesis, MemberId, Parameters, get_default_quorum};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -26,7 +26,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     setrlimit(Resource::Nofile, limit).unwrap();
-    let quorum = get_quorum(VALIDATOR_COUNT);
+    let quorum = get_default_quorum(VALIDATOR_COUNT);
     let (genesis, keys) =
         Genesis::deal::<Bls>(VALIDATOR_COUNT, quorum, Parameters::default(), [1; 32]);
     let create_handshaker = |index: MemberId| {

@@ -88,7 +88,7 @@ impl<'a> SignalChecker<'a> {
         if whole_count <= quorum
             && let Some(observation) = observations.iter().find(|observation| {
                 observation.status.epoch == configuration.change.epoch
-                    && observation.status.is_safe_to_stop(quorum)
+                    && observation.status.is_safe_to_stop()
             })
         {
             let message = format!(

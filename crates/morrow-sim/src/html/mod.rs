@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use morrow_adversary::{ActionLog, Behavior};
-use morrow_types::{Subject, ValidatorIndex, get_quorum};
+use morrow_types::{Subject, ValidatorIndex};
 use serde::Serialize;
 use serde_json::{Value, json};
 use strum::EnumMessage;
@@ -101,7 +101,7 @@ fn collect_run(scenario: &Scenario) -> Result<(Report, Value), ScenarioError> {
         "scenario": scenario,
         "behavior_description": behavior.map(Behavior::get_description),
         "weakening_description": scenario.weaken.and_then(|weakening| weakening.get_documentation()),
-        "quorum": get_quorum(scenario.validators),
+        "quorum": scenario.get_quorum(),
         "roles": roles,
         "views": views,
         "blocks": blocks.collect::<Vec<_>>(),

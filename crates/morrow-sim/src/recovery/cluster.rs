@@ -10,7 +10,7 @@ use morrow_crypto::{KeySet, Model};
 use morrow_storage::{BlockReader, MemoryDisk};
 use morrow_types::{
     Envelope, Genesis, Height, MemberId, Message, Parameters, Subject, Transfer, TransferFields,
-    TransferId, encode, get_quorum,
+    TransferId, encode, get_default_quorum,
 };
 use xxhash_rust::xxh3::Xxh3;
 
@@ -70,7 +70,8 @@ impl Cluster {
             delay_bound_ms: 50,
             ..Parameters::default()
         };
-        let (genesis, keys) = Genesis::deal::<Model>(count, get_quorum(count), parameters, seed);
+        let (genesis, keys) =
+            Genesis::deal::<Model>(count, get_default_quorum(count), parameters, seed);
         let (network, keys) = (genesis.to_network(), Arc::new(keys));
         let create_node = |member: MemberId| {
             let disk = MemoryDisk::new();

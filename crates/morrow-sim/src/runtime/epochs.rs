@@ -343,6 +343,8 @@ impl<'a> World<'a, '_> {
         }
         let key_seed = if !scheduled.keeps_shares {
             change.set_fresh_key(vec![UNUSED_CARDS; change.members.len()]);
+            let quorum = self.scenario.protocol.get_quorum(change.members.len());
+            change.set_quorum(quorum as u16).expect("the key is fresh");
             Some(derive_seed(
                 self.scenario.seed,
                 "sharing",

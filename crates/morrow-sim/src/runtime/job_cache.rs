@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use morrow_core::{BodyInput, BodyOutput, JobCache, encode_fragments, get_shard_threshold};
+use morrow_core::{BodyInput, BodyOutput, JobCache, encode_fragments};
 use morrow_crypto::Digest;
 use morrow_types::{Batch, BatchId, Fragment, HashedBatch, Network, ValidatorSet};
 
@@ -118,7 +118,7 @@ impl JobCache for SharedJobCache<'_> {
     ) -> Option<Batch> {
         let (root, threshold) = (
             fragments.first()?.root,
-            get_shard_threshold(&self.keys.network),
+            self.keys.network.get_thresholds().get_shard_threshold(),
         );
         if let Some(codeword) = self.codewords.get_mut(&root) {
             codeword.used_at = self.now;
@@ -157,7 +157,7 @@ impl JobCache for SharedJobCache<'_> {
 
 #[cfg(test)]
 mod tests {
-    use morrow_core::{encode_fragments, get_shard_threshold};
+    use morrow_core::encode_fragments;
     use morrow_types::ValidatorIndex;
 
     use super::*;
@@ -187,7 +187,7 @@ mod tests {
         assert!(cache.hash_batch(&forged).is_none() && !cache.is_known_valid(&forged));
 
         let fragments = encode_fragments(&keys.network, &batch).unwrap();
-        let threshold = get_shard_threshold(&keys.network);
+        let threshold = keys.network.get_thresholds().get_shard_threshold();
         let mut fragments: Vec<_> = fragments.into_iter().map(Arc::new).collect();
         cache.decode_batch(&fragments[..threshold], &|| Some(batch.clone()));
         assert_eq!(

@@ -27,10 +27,9 @@ impl World<'_, '_> {
             return;
         };
         if !ignore_signal {
-            let quorum = self.epochs.get_latest().threshold.get_quorum();
             let is_safe = |process: &u16| {
                 self.get_status(*process)
-                    .is_some_and(|status| status.is_safe_to_stop(quorum))
+                    .is_some_and(|status| status.is_safe_to_stop())
             };
             if !(earlier.last().is_none_or(is_safe) && is_safe(&process)) {
                 return self.queue.push(

@@ -1,7 +1,7 @@
 //! The changes of members and keys that a scenario schedules, and the `reconfigure` scenario.
 
 use morrow_adversary::Behavior;
-use morrow_types::{MAX_ID_LEAD_MS, MIN_VALIDATORS, get_fault_count, get_quorum};
+use morrow_types::{MAX_ID_LEAD_MS, MIN_VALIDATORS, get_fault_count};
 use serde::{Deserialize, Serialize};
 
 use super::schedule::ScheduleBuilder;
@@ -88,7 +88,7 @@ impl Scenario {
                     morrow_types::LANE_RATE_CAPS,
                 )?;
             }
-            let holder_count = get_quorum(members.len()) as u64 - removed_count;
+            let holder_count = self.protocol.get_quorum(members.len()) as u64 - removed_count;
             members.retain(|id| !change.removed.contains(id));
             members.extend(next_id..next_id + change.join_count);
             next_id += change.join_count;
@@ -175,7 +175,7 @@ pub(super) fn draw_changes(builder: &mut ScheduleBuilder, mut at_ms: u64) -> usi
             .min(members.len() + usize::from(join_count) - MIN_VALIDATORS);
         let keeps_holder = |count: &usize| {
             let next_count = members.len() + usize::from(join_count) - count;
-            get_quorum(members.len()) - count > get_fault_count(next_count)
+            scenario.protocol.get_quorum(members.len()) - count > get_fault_count(next_count)
         };
         let removed_count = random.usize(..=(0..=max_count).rfind(keeps_holder).unwrap_or(0));
         let removed = draw_subset(random, &members, removed_count);

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use morrow_types::{
-    Genesis, GenesisError, IdAge, MAX_ID_LEAD_MS, MAX_VALIDATORS, MIN_VALIDATORS, ValidatorIndex,
-    ValidatorSet, get_fault_count, get_quorum,
+    Genesis, GenesisError, IdAge, MAX_ID_LEAD_MS, MAX_VALIDATORS, MIN_VALIDATORS, Thresholds,
+    ValidatorIndex, ValidatorSet, get_default_quorum, get_fault_count,
 };
 use proptest::prelude::*;
 
@@ -13,10 +13,24 @@ use crate::fixture::{CREATED_MS, Fixture};
 #[test]
 fn two_quorums_share_an_honest_validator_at_every_size() {
     for count in MIN_VALIDATORS..=MAX_VALIDATORS {
-        let (fault_count, quorum) = (get_fault_count(count), get_quorum(count));
-        assert!(2 * quorum - count > fault_count && quorum <= count - fault_count);
+        let fault_count = get_fault_count(count);
+        for quorum in 0..=count + 1 {
+            let expected = 2 * quorum > count + fault_count && quorum + fault_count <= count;
+            let result = Thresholds::new(count, quorum);
+            assert_eq!(result.is_ok(), expected, "count={count} quorum={quorum}");
+            if let Ok(thresholds) = result {
+                assert!(thresholds.get_amplification_threshold() <= quorum);
+                let holder_count = thresholds.get_availability_threshold() - fault_count;
+                assert!(
+                    3 * holder_count > count - fault_count,
+                    "count={count} quorum={quorum}"
+                );
+            }
+        }
     }
-    assert_eq!((get_fault_count(150), get_quorum(150)), (49, 101));
+    assert_eq!((get_fault_count(150), get_default_quorum(150)), (49, 101));
+    let count_faults = |quorum| Thresholds::new(150, quorum).unwrap().get_fork_threshold();
+    assert_eq!([100, 101].map(count_faults), [50, 52]);
 }
 
 #[test]

@@ -134,9 +134,12 @@ fn check_existing_network(arguments: &NetworkArguments) -> Result<Option<Vec<usi
     }
     let default_lanes = LaneSettings::create_default(genesis.validators.len());
     let lanes = genesis.lanes.unwrap_or(default_lanes);
-    if arguments.parameters.override_lane_settings(lanes.clone())? != lanes {
+    if arguments.parameters.override_lane_settings(lanes.clone())? != lanes
+        || (arguments.parameters.quorum)
+            .is_some_and(|flag| usize::from(flag) != genesis.threshold.get_quorum())
+    {
         bail!(UsageError(format!(
-            "{} already holds a network with another --data-budget or --lane-weight; \
+            "{} already holds a network with another --quorum, --data-budget or --lane-weight; \
              omit the flags that differ, or choose another directory",
             arguments.directory.display(),
         )));

@@ -10,7 +10,10 @@ use clap::value_parser;
 use morrow_crypto::Bls;
 use morrow_keys::ValidatorKeys;
 use morrow_node::{NetworkLayout, read_hosts_file};
-use morrow_types::{Genesis, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, get_quorum};
+use morrow_types::{
+    Genesis, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, Thresholds,
+    get_default_quorum,
+};
 
 use crate::output::UsageError;
 
@@ -47,6 +50,9 @@ pub struct ParameterArguments {
     /// How long after its creation a transfer can be ordered [default: 300000]
     #[arg(long, value_name = "MS")]
     pub transfer_lifetime_ms: Option<u64>,
+    /// The votes in a certificate. One below the default, which needs a validator count that is a multiple of 3, tolerates one more absent validator and two fewer faults before a fork [default: n - f]
+    #[arg(long, value_name = "Q")]
+    pub quorum: Option<u16>,
     /// The limit on the data of all lanes together, in bytes per second [default: 64000000]
     #[arg(long, value_name = "RATE")]
     pub data_budget: Option<u64>,
@@ -66,6 +72,15 @@ impl ParameterArguments {
         let parameters = self.override_parameters(Parameters::default());
         (parameters.validate()).map_err(|error| UsageError(error.to_string()))?;
         Ok(parameters)
+    }
+
+    /// Returns the validated quorum.
+    pub fn get_quorum(&self, validator_count: usize) -> Result<usize> {
+        let quorum = self
+            .quorum
+            .map_or(get_default_quorum(validator_count), usize::from);
+        Thresholds::new(validator_count, quorum).map_err(|error| UsageError(error.to_string()))?;
+        Ok(quorum)
     }
 
     /// Returns the validated lane settings, or `None` if no flag sets one.
@@ -122,8 +137,12 @@ impl NetworkArguments {
     pub fn write_development_network(&self) -> Result<Genesis> {
         let (parameters, layout) = (self.parameters.get_parameters()?, self.create_layout()?);
         let count = self.get_validator_count();
-        let (genesis, keys) =
-            Genesis::deal::<Bls>(count, get_quorum(count), parameters, rand::random());
+        let (genesis, keys) = Genesis::deal::<Bls>(
+            count,
+            self.parameters.get_quorum(count)?,
+            parameters,
+            rand::random(),
+        );
         let genesis = genesis.with_lanes(self.parameters.get_lane_settings(count)?);
         let keys = keys.identities.into_iter().zip(keys.shares);
         let keys = keys.map(|(identity, share)| ValidatorKeys::new(identity, share));

@@ -13,8 +13,8 @@ use morrow_types::{
     AdminSignature, BlockBody, BlockChunk, CertifiedHeader, Checkpoint, ClockState, Configuration,
     DurableBlock, Generation, Genesis, Handover, Height, LogHeader, LogVerifier, MemberCards,
     MemberId, MemberReport, MerkleTree, Network, Parameters, Receipt, SignedGeneration, Transfer,
-    TransferFields, TransferId, TransferKey, TransferList, View, get_quorum, hash_lane_indexes,
-    hash_leaf,
+    TransferFields, TransferId, TransferKey, TransferList, View, get_default_quorum,
+    hash_lane_indexes, hash_leaf,
 };
 
 /// The wall clock at virtual time zero.
@@ -41,7 +41,7 @@ pub struct TestLog {
 
 impl TestLog {
     pub fn new(validator_count: usize, parameters: Parameters) -> Self {
-        let (quorum, seed) = (get_quorum(validator_count), SEED);
+        let (quorum, seed) = (get_default_quorum(validator_count), SEED);
         let (genesis, _) = Genesis::deal::<Bls>(validator_count, quorum, parameters, seed);
         Self {
             network: genesis.to_network(),
@@ -79,7 +79,7 @@ impl TestLog {
         let mut configuration = Configuration::from_genesis(&deal_members(member_count).0);
         let dealing = deal_keys::<Bls>(
             member_count,
-            get_quorum(member_count),
+            get_default_quorum(member_count),
             [self.epoch as u8; 32],
         );
         let shares = dealing.public.get_public_shares().iter();
@@ -250,7 +250,7 @@ impl TestLog {
 pub fn deal_members(member_count: usize) -> (Genesis, Vec<SigningKey>) {
     let (genesis, keys) = Genesis::deal::<Bls>(
         member_count,
-        get_quorum(member_count),
+        get_default_quorum(member_count),
         Parameters::default(),
         SEED,
     );

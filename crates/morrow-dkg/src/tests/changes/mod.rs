@@ -13,7 +13,7 @@ use morrow_crypto::{
 };
 use morrow_types::{
     AdminSignature, Change, Configuration, EpochMember, Genesis, LanePolicy, MemberId, Parameters,
-    ValidatorIndex, get_quorum,
+    ValidatorIndex, get_default_quorum,
 };
 
 use super::fixture::*;
@@ -111,7 +111,7 @@ impl Epoch {
     fn create(member_count: usize) -> Self {
         let (genesis, keys) = Genesis::deal::<Bls>(
             member_count,
-            get_quorum(member_count),
+            get_default_quorum(member_count),
             Parameters::default(),
             [3; 32],
         );

@@ -50,7 +50,10 @@ impl Attempt {
 /// The last member approves a transcript of honest dealings. The others then receive a second
 /// proposal of the same round, in which member 0 has dealt it an invalid share.
 fn check_split_approvals(member_count: usize) {
-    let (quorum, victim) = (get_quorum(member_count), member_count - 1..member_count);
+    let (quorum, victim) = (
+        get_default_quorum(member_count),
+        member_count - 1..member_count,
+    );
     let hostile_count = member_count - quorum;
     let mut attempt = Epoch::create(member_count)
         .draft_change(0, 0)

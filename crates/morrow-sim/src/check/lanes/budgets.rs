@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use morrow_core::{LaneLimits, Status, Ticket, get_shard_threshold};
+use morrow_core::{LaneLimits, Status, Ticket};
 use morrow_types::{Batch, BatchId, Fragment, Height, Network, View};
 
 use crate::check::Violations;
@@ -181,7 +181,7 @@ impl BudgetChecker {
         }
         // Padding adds less than two bytes to each shard.
         let min_bytes = (fragment.data.len().saturating_sub(2)
-            * get_shard_threshold(&self.network))
+            * self.network.get_thresholds().get_shard_threshold())
         .saturating_sub(MAX_BATCH_OVERHEAD_BYTES);
         let BatchId { lane, index, .. } = fragment.batch;
         self.shard_claims.insert(fragment.batch, min_bytes);

@@ -10,7 +10,7 @@ use morrow_crypto::{
     benchmark::{Benchmark, BenchmarkError, Design, Placement, Scope, Summary},
     hash_parts,
 };
-use morrow_types::{MAX_VALIDATORS, MIN_VALIDATORS, get_fault_count, get_quorum};
+use morrow_types::{MAX_VALIDATORS, MIN_VALIDATORS, get_default_quorum, get_fault_count};
 use serde::Serialize;
 
 use crate::output::{UsageError, print_json, print_line};
@@ -100,8 +100,12 @@ fn measure_report<const ALLOW_IFMA: bool>(arguments: &Arguments) -> Result<Repor
     }
     let validator_count = arguments.validators.into();
     let seed = hash_parts(&[&RandomState::new().hash_one(0).to_be_bytes()]).0;
-    let benchmark =
-        Benchmark::<ALLOW_IFMA>::new(validator_count, get_quorum(validator_count), &designs, seed)?;
+    let benchmark = Benchmark::<ALLOW_IFMA>::new(
+        validator_count,
+        get_default_quorum(validator_count),
+        &designs,
+        seed,
+    )?;
     let mut rows = Vec::new();
     for &placement in Placement::list_distinct(arguments.invalid) {
         rows.extend(measure_placement(

@@ -47,6 +47,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         network.create_layout()?,
     );
     let lanes = (network.parameters).get_lane_settings(network.get_validator_count())?;
+    network
+        .parameters
+        .get_quorum(network.get_validator_count())?;
     let directory = std::path::absolute(&network.directory)?;
     let ceremony_directory = directory.join(CEREMONY_DIRECTORY_NAME);
     layout.check_unused(&directory)?;
@@ -66,7 +69,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     create_directory(&rehearsal.channel, 0o777)?;
 
-    rehearsal.assemble_roster(&layout, &parameters, lanes)?;
+    rehearsal.assemble_roster(&layout, &parameters, lanes, network.parameters.quorum)?;
     step_until_complete(|| {
         rehearsal.run_members("step", |command, _| {
             command
@@ -94,6 +97,7 @@ impl Rehearsal {
         layout: &NetworkLayout,
         parameters: &Parameters,
         lanes: Option<LaneSettings>,
+        quorum: Option<u16>,
     ) -> Result<()> {
         let addresses = layout.create_config(0).peer.addresses;
         self.run_members("card", |command, index| {
@@ -106,6 +110,7 @@ impl Rehearsal {
             format!("--delay-bound-ms={}", parameters.delay_bound_ms),
             format!("--transfer-lifetime-ms={}", parameters.transfer_lifetime_ms),
         ]);
+        command.args(quorum.map(|quorum| format!("--quorum={quorum}")));
         if let Some(lanes) = lanes {
             let budget = lanes.data_budget_bytes_per_second;
             command.arg(format!("--data-budget={budget}"));

@@ -29,6 +29,13 @@ pub fn run(
     }: Arguments,
 ) -> Result<()> {
     let lanes = parameters.get_lane_settings(cards.len())?;
-    let roster = create_roster(&cards, parameters.get_parameters()?, lanes, &output)?;
+    parameters.get_quorum(cards.len())?;
+    let roster = create_roster(
+        &cards,
+        parameters.get_parameters()?,
+        lanes,
+        parameters.quorum,
+        &output,
+    )?;
     print_line(describe_roster(&roster)?)
 }

@@ -56,6 +56,9 @@ struct SettingArguments {
     /// The next limit on the data of all lanes together, in bytes per second
     #[arg(long, value_name = "RATE")]
     data_budget: Option<u64>,
+    /// The votes in a certificate. It needs a fresh key, and so the members' cards [default: the current quorum, or n - f if the member count changes]
+    #[arg(long, value_name = "Q")]
+    quorum: Option<u16>,
     /// The weight of a member's lane, from 1 to 100. Repeat it for several members
     #[arg(long, value_name = "ID=WEIGHT", value_parser = parse_lane_weight)]
     lane_weight: Vec<(u16, u16)>,
@@ -76,6 +79,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             delay_bound_ms: settings.delay_bound_ms,
             protocol_version: settings.protocol_version,
             data_budget: settings.data_budget,
+            quorum: settings.quorum,
             lane_weights: settings.lane_weight,
             lane_rate_caps: settings.lane_rate_cap,
         },

@@ -41,6 +41,9 @@ pub struct Arguments {
     /// The ids of the members to remove, at most f
     #[arg(long, value_name = "I,J,...", value_delimiter = ',')]
     remove: Vec<u16>,
+    /// The votes in a certificate [default: the current quorum, or n - f if the member count changes]
+    #[arg(long, value_name = "Q")]
+    quorum: Option<u16>,
     /// For a network from `init --hosts`: the host of each joiner, one per line
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
@@ -59,6 +62,7 @@ struct Rehearsal {
     current_ids: Vec<u16>,
     joiner_ids: Vec<u16>,
     next_ids: Vec<u16>,
+    quorum: Option<u16>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -91,6 +95,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         current_ids,
         joiner_ids,
         next_ids,
+        quorum: arguments.quorum,
     };
     // A member is often removed because its files are lost.
     let directory = rehearsal.directory.clone();
@@ -229,6 +234,7 @@ impl Rehearsal {
             "reconfigure propose --directory . --channel {channel}"
         ))?;
         command.args(removed.iter().map(|id| format!("--remove={id}")));
+        command.args(self.quorum.map(|quorum| format!("--quorum={quorum}")));
         // `propose` cannot know what a stopped validator retains, but its configuration is here.
         let retention = self.find_max_retention(removed)?;
         if !removed.is_empty()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use morrow_crypto::{Digest, SecretShare};
 use morrow_types::{
     AdminSignature, Change, Configuration, EpochMember, MemberCards, MemberId, Package, SkipList,
-    get_fault_count, get_quorum,
+    get_default_quorum, get_fault_count,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -329,7 +329,7 @@ impl History {
             configuration: next,
         };
         let is_accepted = if self.weakenings.activates_with_any_quorum {
-            ready.len() >= get_quorum(package.configuration.change.members.len())
+            ready.len() >= get_default_quorum(package.configuration.change.members.len())
         } else {
             package.verify(&self.current).is_ok()
         };
