@@ -1,4 +1,4 @@
-# A state file with a payment that release 0.4.0 abandoned is refused (open)
+# A state file with a payment that release 0.4.0 abandoned was refused
 
 **Found by** a model that tested generations on four real validators.
 
@@ -7,8 +7,7 @@
 
 **Cause.** `compare_segments` compares only the file's last block, last transfer and imported blocks with `kept_segments`. If one is outside them, it marks the whole file as unusable.
 
-**What was tried.** The bug was reproduced with the 0.4.0 binary, and in the test below. No fix was attempted. Withdrawing everything from the start of the abandoned branch may work,
-but the file must first determine that height, also after several recoveries. A height that is too high keeps a lost payment as acknowledged, which is worse than the refusal.
+**Fix.** The segments do not show where the branches part: a later backup of the first branch can be restored after a recovery. So the file rewinds to the last payment whose whole range of possible block times is inside a segment.
+Each later payment is listed as lost and becomes an attempt. Reading the log again removes the kept ones from the list, and `--skip-pruned` leaves them unknown instead of payable.
 
-**Test.** Payments `known_issue_payment_outside_the_kept_segments_is_listed_as_lost`. It models the log and writes the current format, so it does not cover the conversion from format 5.
-A fix must also replace `file_that_has_read_a_block_outside_the_kept_segments_is_refused`.
+**Test.** `payment_outside_the_kept_segments_is_listed_as_lost`.

@@ -1,5 +1,6 @@
 //! Keeps the group keys that a payer has learned, and withdraws what a new generation has lost.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -9,8 +10,8 @@ use morrow_types::{Height, KeptSegment, LogVerifier, TransferId, TrustRow};
 use serde::Serialize;
 
 use super::damage::OtherGeneration;
-use super::summary::{HAS_LOST_BLOCKS, NetworkState};
-use super::{StateFile, Tables};
+use super::summary::NetworkState;
+use super::{Entry, StateFile, Tables};
 use crate::id::Tag;
 
 /// The most lost payments that the log names one by one.
@@ -80,8 +81,9 @@ impl Tables<'_> {
                 .get_later_rows()
                 .iter()
                 .filter(|row| !rows.contains(row));
-            new_rows.for_each(|row| self.get_cursor().compare_segments(&row.kept_segments));
-            self.check_lost_blocks()?;
+            for row in new_rows {
+                self.withdraw_abandoned_blocks(&row.kept_segments)?;
+            }
             self.withdraw_payments(height)?;
             self.get_cursor().withdraw_blocks(height);
         }
@@ -106,14 +108,54 @@ impl Tables<'_> {
         Ok(())
     }
 
+    /// If the file has read a block that a recovery before release 0.5.0 has abandoned, rewinds it to
+    /// the last payment that `segments` prove to be kept. They do not show where the branches part.
+    fn withdraw_abandoned_blocks(&mut self, segments: &[KeptSegment]) -> Result<()> {
+        let cursor = self.get_cursor().clone();
+        if (cursor.iter_anchor_blocks()).all(|(height, ms)| is_kept(segments, height, ms..=ms)) {
+            return Ok(());
+        }
+        let mut kept_height = Height(0);
+        for row_id in self.list_paid_rows(Height(0))? {
+            let payment = self.describe_entry(&self.read_entry(row_id)?);
+            let height = payment
+                .settlement
+                .context("a paid row has no height")?
+                .height;
+            let anchor = cursor.iter_anchor_blocks().find(|it| it.0 == height);
+            let times = payment.times.start().0..=payment.times.end().0;
+            if !is_kept(segments, height, anchor.map_or(times, |(_, ms)| ms..=ms)) {
+                kept_height = kept_height.min(height.minus(1));
+                break;
+            }
+            kept_height = height;
+        }
+        let entries = self.withdraw_payments(kept_height.plus(1))?;
+        self.get_cursor().withdraw_blocks(kept_height.plus(1));
+        // Some of them may be kept, so each stays an attempt until the log decides it.
+        for entry in entries.into_iter().filter(|it| it.reference.is_some()) {
+            self.insert_entry(Entry {
+                settlement: None,
+                timestamp_ms: None,
+                ..entry
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns the row ids of the payments from `first_height` on, in the order of the log.
+    fn list_paid_rows(&self, first_height: Height) -> Result<Vec<u64>> {
+        let query = "SELECT row_id FROM payments WHERE network = ? AND height >= ? ORDER BY height";
+        let mut query = self.connection.prepare(query)?;
+        let row_ids = query.query_map((self.network_number, first_height.0), |row| row.get(0))?;
+        Ok(row_ids.collect::<Result<_, _>>()?)
+    }
+
     /// The result equals a backup from before `first_height`. So a replay of a withdrawn transfer, whose
     /// signature stays valid, is found in the log like the payment of another copy.
-    fn withdraw_payments(&mut self, first_height: Height) -> Result<()> {
-        let connection = self.connection;
-        let mut query =
-            connection.prepare("SELECT row_id FROM payments WHERE network = ? AND height >= ?")?;
-        let row_ids = query.query_map((self.network_number, first_height.0), |row| row.get(0))?;
-        let row_ids: Vec<u64> = row_ids.collect::<Result<_, _>>()?;
+    fn withdraw_payments(&mut self, first_height: Height) -> Result<Vec<Entry>> {
+        let (connection, mut entries) = (self.connection, Vec::new());
+        let row_ids = self.list_paid_rows(first_height)?;
         let mut copy = connection.prepare(
             "INSERT INTO lost_payments SELECT network, tag, reference, id, height, sequence, receipt
              FROM payments LEFT JOIN receipts USING (network, sequence) WHERE row_id = ?",
@@ -129,6 +171,7 @@ impl Tables<'_> {
                 let reference = entry.reference.as_ref().map(|it| it.as_str());
                 tracing::warn!(reference, id = %entry.id, "an acknowledged payment is lost");
             }
+            entries.push(entry);
         }
         if !row_ids.is_empty() {
             tracing::warn!(
@@ -136,7 +179,7 @@ impl Tables<'_> {
                 row_ids.len()
             );
         }
-        Ok(())
+        Ok(entries)
     }
 
     fn list_lost_payments(&mut self) -> Result<Vec<LostPayment>> {
@@ -164,31 +207,28 @@ impl Tables<'_> {
     }
 }
 
+/// Returns whether every block at `height` with a timestamp in `times_ms` is in the log.
+fn is_kept(segments: &[KeptSegment], height: Height, times_ms: RangeInclusive<u64>) -> bool {
+    let contains_block = |KeptSegment { first, last }: &KeptSegment| {
+        (first.height..=last.height).contains(&height)
+            && first.timestamp_ms <= *times_ms.start()
+            && *times_ms.end() <= last.timestamp_ms
+    };
+    let follows = |KeptSegment { last, .. }: &KeptSegment| {
+        height > last.height && *times_ms.start() > last.timestamp_ms
+    };
+    segments.iter().any(contains_block) || segments.last().is_none_or(follows)
+}
+
 impl NetworkState {
-    /// Records a loss if the file has read a block that a recovery before release 0.5.0 has abandoned.
-    fn compare_segments(&mut self, segments: &[KeptSegment]) {
-        let Some(KeptSegment { last: end, .. }) = segments.last() else {
-            return;
-        };
-        let is_kept = |(height, timestamp_ms): (Height, u64)| {
-            let contains_block = |KeptSegment { first, last }: &KeptSegment| {
-                (first.height..=last.height).contains(&height)
-                    && (first.timestamp_ms..=last.timestamp_ms).contains(&timestamp_ms)
-            };
-            timestamp_ms == 0
-                || segments.iter().any(contains_block)
-                || (height > end.height && timestamp_ms > end.timestamp_ms)
-        };
+    /// Iterates over the height and the timestamp of each block that ties the file to the log.
+    fn iter_anchor_blocks(&self) -> impl Iterator<Item = (Height, u64)> {
         let anchors = &self.anchors;
-        let mut blocks = (self
-            .get_timestamp_height()
-            .map(|it| (it, self.timestamp_ms))
-            .into_iter())
-        .chain([(anchors.last_transfer_height, anchors.last_transfer_ms)])
-        .chain(anchors.imported_blocks.iter().copied());
-        if !blocks.all(is_kept) {
-            self.set_flag(HAS_LOST_BLOCKS, true);
-        }
+        (self.get_timestamp_height().into_iter())
+            .map(|height| (height, self.timestamp_ms))
+            .chain([(anchors.last_transfer_height, anchors.last_transfer_ms)])
+            .chain(anchors.imported_blocks.iter().copied())
+            .filter(|(_, timestamp_ms)| *timestamp_ms > 0)
     }
 
     /// Forgets everything about the blocks from `first_height` on.

@@ -431,40 +431,28 @@ async fn file_keeps_its_keys_and_its_epoch_and_refuses_a_conflicting_key() {
 
 /// Release 0.4.0 replaces the block of the payment, and the first generation keeps the whole log.
 #[tokio::test]
-async fn file_that_has_read_a_block_outside_the_kept_segments_is_refused() {
+async fn payment_outside_the_kept_segments_is_listed_as_lost() {
     let fixture = Fixture::load(4);
     let payments = sign_payments(&fixture);
     for is_replaced in [false, true] {
-        let mut model = Model::new(&fixture, &payments, 0);
+        let mut model = Model::new(&fixture, &payments[..2], 0);
         model.send_payment().await.unwrap();
-        model.log.pop_if(|_| is_replaced);
+        model.send_payment().await.unwrap();
+        let abandoned = model.log.pop_if(|_| is_replaced);
         model.append_block(false);
         let (kept, recovered) = model.log.split_at(model.log.len() - 1);
         let segments = [kept, recovered].map(create_segment);
-        assert_eq!(
-            model.start_generation(0, segments.into()).await.is_err(),
-            is_replaced
+        model.start_generation(0, segments.into()).await.unwrap();
+        let lost_payments = model.state_file.list_lost_payments().await.unwrap();
+        assert!(
+            (lost_payments.iter().map(|it| it.height)).eq(abandoned.map(|it| it.header.height))
         );
+        for ((order, _), is_paid) in payments.iter().zip([!is_replaced, true]) {
+            let decision = decide_order(&model.state_file, order).await;
+            assert_eq!(matches!(decision, Decision::Paid(_)), is_paid);
+        }
+        model.read_log(model.log.len()).await.unwrap();
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_payment_outside_the_kept_segments_is_listed_as_lost() {
-    let fixture = Fixture::load(4);
-    let mut model = Model::new(&fixture, &sign_payments(&fixture), 0);
-    model.send_payment().await.unwrap();
-    let abandoned_height = model.log.pop().unwrap().header.height;
-    model.append_block(false);
-    let (kept, recovered) = model.log.split_at(model.log.len() - 1);
-    let segments = [kept, recovered].map(create_segment);
-    if let Err(error) = model.start_generation(0, segments.into()).await {
-        assert!(error.to_string().contains("has replaced blocks"), "{error}");
-        panic!("known issue: the state file is refused: {error}");
-    }
-    let lost_payments = model.state_file.list_lost_payments().await.unwrap();
-    let heights = Vec::from_iter(lost_payments.iter().map(|it| it.height));
-    assert_eq!(heights, [abandoned_height]);
 }
 
 fn create_segment(blocks: &[Block]) -> KeptSegment {
