@@ -76,8 +76,16 @@ The lost log and the idle key get the same answers, so no rule in the client alo
 They need no branches, and no change to the sender index. A command with a pruned cursor makes one more request to each node.
 Release 0.4.0 also compared the timestamps of pruned imports and of a converted file's cursor. Those comparisons are not restored.
 
-`undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` tests the rule. **The case that was open in 0.4.0 stays open:** if fewer than f + 1 members have the timestamp,
-the index decides alone (`known_issue_undeclared_loss_is_noticed_after_validators_are_wiped`).
+`undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` tests the rule.
 
-The design to try next stores the block's timestamp in each sender summary. Wiped validators fetch those, and `timestamps.bin` could go. That changes the sender index's format, whose 14-byte entry has no room,
-and the peers' summary pages. Those pages are combined by choosing a height between two honest ones, whereas a timestamp needs f + 1 equal answers.
+### After wipes
+
+Wiped validators fetched the sender index but no timestamps, so after n - f wipes the index decided alone again.
+
+| Option | Verdict |
+|---|---|
+| A timestamp in each sender summary | Not built. A summary names only a key's last pruned transfer, so a later payment by another copy would hide the lost block again, and the file would still acknowledge its payment. |
+| Fetch every timestamp before the summaries | Chosen. Each needs f + 1 equal answers, so peers may have different gaps. No stored format changes. |
+
+I had rejected this as too large. By calculation, a year of one-second blocks is 7,700 pages, and the summaries of 10 million senders are 9,800.
+`undeclared_loss_is_noticed_after_validators_are_wiped` wipes three of four validators in turn.

@@ -1,6 +1,10 @@
 //! The timestamps of pruned blocks, with which a client checks that the log is the one that it read.
 //!
-//! An index file has them until its deletion, and one sparse file from then on.
+//! An index file has them until its deletion, and one sparse file from then on. A validator that
+//! never stored a block fetches its timestamp with the sender index.
+
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
 
 use morrow_types::Height;
 
@@ -8,27 +12,45 @@ use crate::BlockReader;
 use crate::directory::Directory;
 use crate::error::{Result, ignore_damage};
 use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
-use crate::index::{IndexEntry, get_index_name};
+use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name};
 
 const TIMESTAMPS_NAME: &str = "timestamps.bin";
 const TIMESTAMP_BYTES: usize = 6;
 const ENTRY_BYTES: usize = TIMESTAMP_BYTES + CHECKSUM_BYTES;
+
+static CREATION: Mutex<()> = Mutex::new(());
 
 /// Durably copies the timestamps of the index file `number`, if it exists.
 pub(crate) fn copy_timestamps(directory: &Directory, number: u64) -> Result<()> {
     let Some(index) = directory.open_file(&get_index_name(number))? else {
         return Ok(());
     };
-    let entries = IndexEntry::read_file(&index, number)?;
-    let file = match directory.open_file(TIMESTAMPS_NAME)? {
-        Some(file) => file,
-        None => directory.create_file(TIMESTAMPS_NAME)?,
+    let entries = IndexEntry::read_file(&index, number)?.into_iter();
+    write_timestamps(
+        directory,
+        entries.map(|(height, entry)| (height, entry.timestamp_ms)),
+    )
+}
+
+/// `timestamps` are pairs of a height and its timestamp, ascending. Those with 0 are ignored.
+fn write_timestamps(
+    directory: &Directory,
+    timestamps: impl Iterator<Item = (u64, u64)>,
+) -> Result<()> {
+    let timestamps = Vec::from_iter(timestamps.filter(|(_, timestamp_ms)| *timestamp_ms > 0));
+    let file = {
+        // Retention and a download both write, and a second creation would truncate the file.
+        let _guard = CREATION.lock().unwrap_or_else(PoisonError::into_inner);
+        match directory.open_file(TIMESTAMPS_NAME)? {
+            Some(file) => file,
+            None => directory.create_file(TIMESTAMPS_NAME)?,
+        }
     };
-    for run in entries.chunk_by(|left, right| left.0 + 1 == right.0) {
-        let bytes = Vec::from_iter(run.iter().flat_map(|(height, entry)| {
+    for run in timestamps.chunk_by(|left, right| left.0 + 1 == right.0) {
+        let bytes = Vec::from_iter(run.iter().flat_map(|(height, timestamp_ms)| {
             add_checksum(
                 *height,
-                entry.timestamp_ms.to_le_bytes()[..TIMESTAMP_BYTES].to_vec(),
+                timestamp_ms.to_le_bytes()[..TIMESTAMP_BYTES].to_vec(),
             )
         }));
         file.write_at(run[0].0 * ENTRY_BYTES as u64, &bytes)?;
@@ -37,23 +59,56 @@ pub(crate) fn copy_timestamps(directory: &Directory, number: u64) -> Result<()> 
     directory.sync()
 }
 
+/// Returns 0 for each of `heights` that the file lacks.
+fn read_copied_timestamps(directory: &Directory, heights: Range<u64>) -> Result<Vec<u64>> {
+    let mut bytes = vec![0; heights.clone().count() * ENTRY_BYTES];
+    if let Some(file) = directory.open_file(TIMESTAMPS_NAME)? {
+        let offset = heights.start.saturating_mul(ENTRY_BYTES as u64);
+        let length = (file.get_length()?.saturating_sub(offset)).min(bytes.len() as u64);
+        if length > 0 {
+            ignore_damage(file.read_at(offset, &mut bytes[..length as usize]))?;
+        }
+    }
+    let decode = |(height, entry)| {
+        let bytes = strip_checksum(height, entry).unwrap_or_default().iter();
+        bytes.rfold(0, |value, byte| value << 8 | u64::from(*byte))
+    };
+    Ok(heights.zip(bytes.chunks(ENTRY_BYTES)).map(decode).collect())
+}
+
 impl BlockReader {
-    /// Returns the timestamp of the block at `height` if it is or was stored, as far as that is known.
+    /// Returns the timestamp of the block at `height`, which may be pruned, if it is known.
     pub fn read_timestamp_ms(&self, Height(height): Height) -> Result<Option<u64>> {
-        let (store, catalog) = (&self.store, self.store.get_catalog());
-        if height >= catalog.first_height && !catalog.held.contains(&height) {
-            return Ok(None);
+        let mut timestamps_ms = self.read_timestamps_ms(height..height.saturating_add(1))?;
+        Ok(timestamps_ms.pop().filter(|it| *it > 0))
+    }
+
+    /// Returns 0 for each of `heights` whose timestamp is unknown.
+    pub(crate) fn read_timestamps_ms(&self, heights: Range<u64>) -> Result<Vec<u64>> {
+        let mut timestamps_ms = read_copied_timestamps(&self.store.directory, heights.clone())?;
+        let mut start = heights.start;
+        while start < heights.end {
+            let last_of_file =
+                (start - start % HEIGHTS_PER_INDEX_FILE).saturating_add(HEIGHTS_PER_INDEX_FILE - 1);
+            let run = start..=last_of_file.min(heights.end - 1);
+            start = run.end() + 1;
+            let entries = self.store.peek_entries(run.clone())?;
+            let catalog = self.store.get_catalog();
+            for (height, entry) in run.zip(entries) {
+                if let Some(entry) = entry
+                    && (height < catalog.first_height || catalog.held.contains(&height))
+                {
+                    timestamps_ms[(height - heights.start) as usize] = entry.timestamp_ms;
+                }
+            }
         }
-        drop(catalog);
-        if let Some(entry) = store.peek_entries(height..=height)?.pop().flatten() {
-            return Ok(Some(entry.timestamp_ms));
-        }
-        let Some(file) = store.directory.open_file(TIMESTAMPS_NAME)? else {
-            return Ok(None);
-        };
-        let mut entry = [0; ENTRY_BYTES];
-        let bytes = ignore_damage(file.read_at(height * ENTRY_BYTES as u64, &mut entry))?
-            .and_then(|()| strip_checksum(height, &entry));
-        Ok(bytes.map(|it| (it.iter().rev()).fold(0, |value, byte| value << 8 | u64::from(*byte))))
+        Ok(timestamps_ms)
+    }
+
+    /// Durably stores the timestamps that peers have confirmed for the absent blocks from
+    /// `first_height` on. An unknown one is 0.
+    pub fn write_timestamps(&self, first_height: u64, timestamps_ms: &[u64]) -> Result<()> {
+        let timestamps = (first_height..).zip(timestamps_ms.iter().copied());
+        write_timestamps(&self.store.directory, timestamps)
     }
 }

@@ -1,4 +1,4 @@
-//! The sender index of pruned blocks, as validators exchange it.
+//! The sender index and the timestamps of pruned blocks, as validators exchange them.
 
 use std::ops::Range;
 
@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub const SENDER_PREFIX_END: u64 = 1 << 48;
 /// The limit on the sender summaries of a [`SenderSummaryPage`].
 pub const MAX_PAGE_SENDER_SUMMARIES: usize = 1024;
+/// The limit on the heights of a query for timestamps.
+pub const MAX_PAGE_TIMESTAMPS: u64 = 4096;
 
 /// Senders with this prefix have no transfer above this height, in the blocks of a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,8 +25,28 @@ pub struct SenderSummary {
 pub struct SenderSummaryQuery {
     /// The heights of the blocks.
     pub heights: Range<u64>,
-    /// The lowest sender prefix to list.
+    /// The lowest sender prefix to list. [`SENDER_PREFIX_END`] asks for the blocks' timestamps instead.
     pub first_prefix: u64,
+}
+
+impl SenderSummaryQuery {
+    /// Iterates over the queries for the timestamps of the blocks at `heights`.
+    pub fn iter_timestamp_queries(heights: Range<u64>) -> impl Iterator<Item = Self> {
+        let end = heights.end;
+        (heights.step_by(MAX_PAGE_TIMESTAMPS as usize)).map(move |start| Self {
+            heights: start..end.min(start + MAX_PAGE_TIMESTAMPS),
+            first_prefix: SENDER_PREFIX_END,
+        })
+    }
+
+    /// Returns the heights whose timestamps an answer has. It is empty for a query for senders.
+    pub fn get_timestamp_heights(&self) -> Range<u64> {
+        let Range { start, end } = self.heights;
+        match self.first_prefix {
+            SENDER_PREFIX_END => start..end.min(start.saturating_add(MAX_PAGE_TIMESTAMPS)),
+            _ => start..start,
+        }
+    }
 }
 
 /// The unproven answer to a query. An absent sender below `end_prefix` has no transfer in its blocks.
@@ -36,6 +58,8 @@ pub struct SenderSummaryPage {
     pub sender_summaries: Vec<SenderSummary>,
     /// Where the next page starts, or [`SENDER_PREFIX_END`].
     pub end_prefix: u64,
+    /// One for each of [`SenderSummaryQuery::get_timestamp_heights`]. An unknown one is 0.
+    pub timestamps_ms: Vec<u64>,
 }
 
 impl SenderSummaryPage {
@@ -47,11 +71,33 @@ impl SenderSummaryPage {
                 && self.query.heights.contains(&sender_summary.height)
         };
         self.sender_summaries.len() <= MAX_PAGE_SENDER_SUMMARIES
-            && !prefixes.is_empty()
+            && self.timestamps_ms.len() == self.query.get_timestamp_heights().count()
+            && prefixes.is_empty() != self.timestamps_ms.is_empty()
             && self.end_prefix <= SENDER_PREFIX_END
             && self.sender_summaries.iter().all(is_in_query)
             && (self.sender_summaries)
                 .is_sorted_by(|left, right| left.sender_prefix < right.sender_prefix)
+    }
+
+    /// Returns, for each height, the timestamp that `honest_threshold` of `pages` have, or else 0. They
+    /// must be well-formed answers to one query, each from another member.
+    pub fn combine_timestamps(pages: &[&Self], honest_threshold: usize) -> Option<Self> {
+        let first = pages.first().filter(|_| pages.len() >= honest_threshold)?;
+        let choose_timestamp = |index: usize| {
+            let mut values = Vec::from_iter(pages.iter().map(|page| page.timestamps_ms[index]));
+            values.sort_unstable();
+            (values.chunk_by(u64::eq))
+                .rfind(|equal| equal.len() >= honest_threshold)
+                .map_or(0, |equal| equal[0])
+        };
+        Some(Self {
+            timestamps_ms: (0..first.timestamps_ms.len())
+                .map(choose_timestamp)
+                .collect(),
+            query: first.query.clone(),
+            sender_summaries: Vec::new(),
+            end_prefix: SENDER_PREFIX_END,
+        })
     }
 
     /// Returns the longest page that follows from `pages` if fewer than `honest_threshold` are false.
@@ -75,6 +121,7 @@ impl SenderSummaryPage {
             query: pages.first()?.query.clone(),
             sender_summaries: Vec::new(),
             end_prefix: *end_prefixes.iter().nth_back(honest_threshold - 1)?,
+            timestamps_ms: Vec::new(),
         };
         let mut sender_summaries =
             Vec::from_iter(pages.iter().flat_map(|page| &page.sender_summaries));
@@ -133,7 +180,24 @@ mod tests {
             },
             sender_summaries: sender_summaries.collect(),
             end_prefix,
+            timestamps_ms: Vec::new(),
         }
+    }
+
+    #[test]
+    fn timestamp_needs_equal_answers_from_more_members_than_can_lie() {
+        let pages = [[5, 6, 0], [5, 9, 7], [0, 6, 8]].map(|timestamps_ms| SenderSummaryPage {
+            query: SenderSummaryQuery::iter_timestamp_queries(1..4)
+                .next()
+                .unwrap(),
+            timestamps_ms: timestamps_ms.into(),
+            ..create_page([], SENDER_PREFIX_END)
+        });
+        assert!(pages.iter().all(SenderSummaryPage::is_well_formed));
+        let mut combined = SenderSummaryPage::combine_timestamps(&pages.each_ref(), 2).unwrap();
+        assert_eq!(combined.timestamps_ms, [5, 6, 0]);
+        combined.timestamps_ms.pop();
+        assert!(!combined.is_well_formed());
     }
 
     #[test]

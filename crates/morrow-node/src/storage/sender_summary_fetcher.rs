@@ -1,6 +1,7 @@
 //! Fetches the sender index of blocks that this validator never stored, as after a wipe.
 //!
 //! Without it, the validator cannot confirm that a new or idle key has no transfer in those blocks.
+//! Their timestamps come with it, because a height alone does not identify a block after a rollback.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,7 +23,7 @@ use crate::peer::{Destination, MeshHandle};
 use crate::snapshot::SnapshotCell;
 use crate::threads::{Supervisor, ThreadClass};
 
-/// The time between queries to two peers, which limits the answers to 1.6 MB/s.
+/// The time between queries to two peers, which limits the answers to 3.3 MB/s.
 const QUERY_INTERVAL: Duration = Duration::from_millis(10);
 /// How many such intervals pass between the last query of a round and its repetition.
 const RETRY_INTERVAL_COUNT: usize = 100;
@@ -142,6 +143,11 @@ impl Download {
     }
 
     fn fetch_run(&self, heights: Range<u64>) -> Result<FetchedRun, StorageError> {
+        // These come first, so that a validator that has the index also has the timestamps.
+        for query in SenderSummaryQuery::iter_timestamp_queries(heights.clone()) {
+            let page = self.fetch_page(&query, query.heights.start == heights.start)?;
+            (self.blocks).write_timestamps(query.heights.start, &page.timestamps_ms)?;
+        }
         let mut query = SenderSummaryQuery {
             heights: heights.clone(),
             first_prefix: 0,
@@ -149,12 +155,9 @@ impl Download {
         let mut remaining = Vec::new().into_iter();
         let sender_summaries = std::iter::from_fn(|| {
             while remaining.len() == 0 && query.first_prefix < SENDER_PREFIX_END {
-                let Some(page) = self.fetch_page(&query) else {
-                    return Some(Err(StorageError::Io {
-                        operation: "fetch",
-                        file: "the sender index".to_owned(),
-                        cause: io::Error::other("too few peers have sent matching pages"),
-                    }));
+                let page = match self.fetch_page(&query, query.first_prefix == 0) {
+                    Ok(page) => page,
+                    Err(error) => return Some(Err(error)),
                 };
                 (query.first_prefix, remaining) =
                     (page.end_prefix, page.sender_summaries.into_iter());
@@ -165,23 +168,32 @@ impl Download {
             .write_sender_summaries(heights, sender_summaries)
     }
 
-    fn fetch_page(&self, query: &SenderSummaryQuery) -> Option<SenderSummaryPage> {
+    fn fetch_page(
+        &self,
+        query: &SenderSummaryQuery,
+        is_first: bool,
+    ) -> Result<SenderSummaryPage, StorageError> {
         *self.inbox.0.lock() = Answers {
             query: query.clone(),
             pages: BTreeMap::new(),
         };
-        let timeout = match query.first_prefix {
-            0 => FIRST_PAGE_TIMEOUT,
-            _ => NEXT_PAGE_TIMEOUT,
+        let timeout = match is_first {
+            true => FIRST_PAGE_TIMEOUT,
+            false => NEXT_PAGE_TIMEOUT,
         };
         let started_at = Instant::now();
         std::iter::from_fn(|| (started_at.elapsed() < timeout).then(|| self.run_round(query)))
             .flatten()
             .next()
+            .ok_or_else(|| StorageError::Io {
+                operation: "fetch",
+                file: "the sender index".to_owned(),
+                cause: io::Error::other("too few peers have sent matching pages"),
+            })
     }
 
-    /// Asks the peers that have not answered. Liars can shorten a page, so only a full one ends the
-    /// round early.
+    /// Asks the peers that have not answered. Liars can shorten a page or dispute a timestamp, so only
+    /// a full one ends the round early.
     fn run_round(&self, query: &SenderSummaryQuery) -> Option<SenderSummaryPage> {
         let status = &self.snapshot.get().status;
         let mut peers = status.members.clone();
@@ -189,7 +201,7 @@ impl Download {
         peers.shuffle(&mut rand::rng());
         let message = Envelope::new(0, Message::GetSenderSummaries(Arc::new(query.clone())));
         let is_full = |page: &SenderSummaryPage| {
-            page.end_prefix == SENDER_PREFIX_END
+            (page.end_prefix == SENDER_PREFIX_END && !page.timestamps_ms.contains(&0))
                 || page.sender_summaries.len() >= MAX_PAGE_SENDER_SUMMARIES / 2
         };
         let mut combined_count = 0;
@@ -218,13 +230,13 @@ impl Download {
                 .iter()
                 .filter_map(|member| Some(&**answers.get(member)?)),
         );
-        let end_height = pages.first()?.query.heights.end;
-        let has_later_transfer = |prefix| self.blocks.has_indexed_transfer(prefix, end_height);
-        SenderSummaryPage::combine_pages(
-            &pages,
-            get_fault_count(members.len()) + 1,
-            has_later_transfer,
-        )
+        let (query, honest_threshold) = (&pages.first()?.query, get_fault_count(members.len()) + 1);
+        let has_later_transfer =
+            |prefix| self.blocks.has_indexed_transfer(prefix, query.heights.end);
+        match query.get_timestamp_heights().is_empty() {
+            true => SenderSummaryPage::combine_pages(&pages, honest_threshold, has_later_transfer),
+            false => SenderSummaryPage::combine_timestamps(&pages, honest_threshold),
+        }
         .filter(|_| snapshot.is_ready())
     }
 }

@@ -42,7 +42,9 @@ impl SenderSummaryServer {
                     reader.read(|blocks| blocks.read_sender_summaries(&query, &mut read_bytes));
                 read_limiter.charge(Instant::now(), read_bytes);
                 if let Some(page) = page.flatten() {
-                    upload_limiter.charge(Instant::now(), size_of_val(&page.sender_summaries[..]));
+                    let page_bytes = size_of_val(&page.sender_summaries[..])
+                        + size_of_val(&page.timestamps_ms[..]);
+                    upload_limiter.charge(Instant::now(), page_bytes);
                     let message = Envelope::new(0, Message::SenderSummaries(Arc::new(page)));
                     bulk.send(Destination::Peer(MemberId(peer as u16)), message);
                     bulk.flush();

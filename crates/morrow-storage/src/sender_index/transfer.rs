@@ -45,6 +45,17 @@ impl BlockReader {
             runs.push(run);
             height = run.last_height + 1;
         }
+        let timestamp_heights = query.get_timestamp_heights();
+        if !timestamp_heights.is_empty() {
+            let timestamps_ms = self.read_timestamps_ms(timestamp_heights)?;
+            *read_bytes += size_of_val(&timestamps_ms[..]);
+            return Ok(Some(SenderSummaryPage {
+                query: query.clone(),
+                sender_summaries: Vec::new(),
+                end_prefix: SENDER_PREFIX_END,
+                timestamps_ms,
+            }));
+        }
         let mut scan = Scan {
             directory: &self.store.directory,
             query,
@@ -67,6 +78,7 @@ impl BlockReader {
             query: query.clone(),
             sender_summaries: scan.heights.into_iter().map(to_sender_summary).collect(),
             end_prefix: scan.end_prefix,
+            timestamps_ms: Vec::new(),
         }))
     }
 

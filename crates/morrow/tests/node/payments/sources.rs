@@ -473,14 +473,9 @@ fn undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_undeclared_loss_is_noticed_after_validators_are_wiped() {
-    assert!(
-        !repeat_payment_after_undeclared_loss(true, 3)
-            .status
-            .success(),
-        "known issue: the transfer of r2 confirms the lost payment r1"
-    );
+fn undeclared_loss_is_noticed_after_validators_are_wiped() {
+    let output = repeat_payment_after_undeclared_loss(true, 3);
+    assert_failure(&output, 1, "has replaced blocks");
 }
 
 #[test]
