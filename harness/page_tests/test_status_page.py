@@ -164,6 +164,10 @@ def test_stale_data_has_an_age_and_a_restart_inflates_no_rate(
     with run_load(processes):
         expect(rate).to_have_text(re.compile(r"^[1-9]\d\d$"))
         expect(find_figure(pages[0], "Receipt latency p50")).to_have_text(re.compile(r"\d"))
+        for label in ("Timer lateness p99", "Steal time"):
+            expect(find_figure(pages[0], label)).to_have_text(re.compile(r"\d"))
+        completions = pages[0].locator("td[data-label='Completes quorum']", has_text="%")
+        expect(completions.first).to_have_text(re.compile(r"^\d+%$"))
         expect_state(pages, "healthy", "The network tolerates 2 more failures", "None", [])
 
         processes.kill_validators([0])

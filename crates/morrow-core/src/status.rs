@@ -17,13 +17,16 @@ use crate::voting::VotingState;
 pub struct PeerStatus {
     /// Time since its last message, or `None` if it has sent none.
     pub silent_ms: Option<u64>,
-    /// Whether a vote of it is held for the current view. Neither this nor `has_stored` counts the
-    /// vote of a validator that has sent an invalid one.
+    /// Whether it is active and a vote of it is held for the current view. A view can need several
+    /// votes from each validator, so one from before an outage does not count. Neither this nor
+    /// `has_stored` counts the vote of a validator that has sent an invalid one.
     pub has_voted: bool,
     /// Whether its stored vote is held for the lowest block that is sequenced and not durable.
     pub has_stored: bool,
     /// Whether it is active and its latest claim, which is unproven, says voting and recovered.
     pub is_healthy: bool,
+    /// The rounds of this run and epoch in which its vote was the last of the first quorum.
+    pub quorum_completion_count: u64,
     /// Whether its votes for most recent proposals have arrived in time.
     pub is_timely: bool,
     /// Its latest claim.

@@ -6,6 +6,8 @@ use prometheus::{
     IntGaugeVec, Opts, Registry,
 };
 
+use crate::cpu_time::{TimeCollector, read_cpu_time, read_steal_time};
+
 /// For latencies near the block interval.
 const LATENCY_BUCKETS: &[f64] = &[
     0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1.0, 1.1, 1.2, 1.3, 1.4, 1.5, 1.75, 2.0, 2.5,
@@ -29,7 +31,8 @@ macro_rules! define_metrics {
                 let registry = Registry::new();
                 #[cfg(target_os = "linux")]
                 registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
-                registry.register(Box::new(crate::cpu_time::CpuTimeCollector::new()?))?;
+                registry.register(Box::new(TimeCollector::new("morrow_cpu_seconds_total", "User and system CPU time.", read_cpu_time)?))?;
+                registry.register(Box::new(TimeCollector::new("morrow_steal_seconds_total", "Time that the hypervisor has withheld, as the mean of the cores.", read_steal_time)?))?;
                 $(let $field: $type = $create($($argument),*)?;
                 registry.register(Box::new($field.clone()))?;)*
                 Ok(Self { registry, $($field,)* })
@@ -42,6 +45,7 @@ define_metrics! {
     receipt_seconds: Histogram = create_histogram("morrow_receipt_seconds", "Time from a submission to its receipt.", LATENCY_BUCKETS);
     stage_seconds: HistogramVec = create_stage_histograms("morrow_stage_seconds", "Time from a block's previous stage to this one.");
     turn_seconds: Histogram = create_histogram("morrow_turn_seconds", "Time of one turn of the consensus thread.", DURATION_BUCKETS);
+    timer_lateness_seconds: Histogram = create_histogram("morrow_timer_lateness_seconds", "Time from the expiry of a timer until the consensus thread ran.", DURATION_BUCKETS);
     job_seconds: HistogramVec = create_histograms("morrow_job_seconds", "Run time of a job.", "priority");
     job_wait_seconds: HistogramVec = create_histograms("morrow_job_wait_seconds", "Time that a job waited for a thread.", "priority");
     sync_seconds: HistogramVec = create_histograms("morrow_sync_seconds", "Time of one group commit.", "log");

@@ -298,6 +298,7 @@ impl Starter<'_> {
             roster: setup.keyring.roster.clone(),
             event_recorder: EventRecorder::new(metrics.clone(), setup.network, recorder),
             snapshot,
+            timer_lateness_seconds: metrics.timer_lateness_seconds.clone(),
             turn_seconds: metrics.turn_seconds.clone(),
         };
         let node = RunningNode {

@@ -48,6 +48,7 @@ impl Validator {
                 .get_idle_time(peer, now)
                 .map(|silence| silence.as_millis() as u64),
             has_voted: !io.peers.is_suspect(peer)
+                && !io.is_inactive(peer)
                 && voters.iter().any(|voters| voters.contains(peer)),
             has_stored: !io.peers.is_suspect(peer)
                 && stored_voters.is_some_and(|voters| voters.contains(peer)),
@@ -55,6 +56,7 @@ impl Validator {
                 && self
                     .get_peer_claim(peer)
                     .is_some_and(|claim| claim.is_voting && claim.is_recovered),
+            quorum_completion_count: self.tally.get_completion_count(peer),
             is_timely: own_claim.timely_voters.contains(peer),
             claim: if peer == io.index {
                 Some(Arc::clone(&own_claim))

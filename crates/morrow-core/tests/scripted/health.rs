@@ -399,3 +399,38 @@ fn restarted_validator_lacks_a_block_that_only_an_unreachable_peer_knows_to_be_d
     cluster.run_until(|cluster| cluster.get_status(3).missing_block_count == 0);
     assert!(has_every_block(&cluster, 3, height));
 }
+
+#[test]
+fn stalled_view_does_not_count_the_earlier_vote_of_a_silent_validator() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height == Height(3));
+    let leader = cluster.get_status(0).leader.unwrap().as_usize();
+    let [observer, silent, crashed] = [1, 2, 3].map(|offset| (leader + offset) % 4);
+    cluster.cut_power(crashed);
+    // The observer gets no proposal, so the view needs a nullify vote after each notarize vote.
+    cluster.set_filter(move |_, to, message| to != observer || matches!(message, Message::Vote(_)));
+    cluster.run_until(|cluster| cluster.get_status(observer).peers[silent].has_voted);
+    let view = cluster.get_status(observer).view;
+    cluster.cut_power(silent);
+    cluster.run_for(20_000);
+    let status = cluster.get_status(observer);
+    assert_eq!(status.view, view);
+    assert!(status.peers[leader].has_voted && !status.peers[silent].has_voted);
+}
+
+#[test]
+fn slow_validator_completes_quorums_only_while_it_is_needed() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.nodes[2].log_sync_time = std::time::Duration::from_millis(60);
+    let get_counts = |cluster: &Cluster| {
+        [0, 1, 2, 3].map(|index| cluster.get_status(0).peers[index].quorum_completion_count)
+    };
+    cluster.run_for(10_000);
+    let before = get_counts(&cluster);
+    assert!(before[2] * 2 < before.iter().sum(), "{before:?}");
+    cluster.cut_power(3);
+    cluster.run_for(10_000);
+    let after = get_counts(&cluster);
+    let total = after.iter().sum::<u64>() - before.iter().sum::<u64>();
+    assert!((after[2] - before[2]) * 2 > total, "{before:?} {after:?}");
+}

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use morrow_core::{Participation, Status, get_inactivity_timeout};
 use morrow_types::{Genesis, Network};
 use prometheus::core::Metric;
-use prometheus::{Gauge, IntGaugeVec, Opts, TextEncoder};
+use prometheus::{Gauge, Histogram, IntCounterVec, IntGaugeVec, Opts, TextEncoder};
 use serde_json::{Value, json};
 
+use crate::cpu_time::read_steal_time;
 use crate::keyring::FileKeyring;
 use crate::metrics::Metrics;
 use crate::peer::Registry;
@@ -69,10 +70,8 @@ impl Reporter {
             parameters: snapshot.membership.configuration.change.parameters,
             ..self.network
         };
-        let receipts = self.metrics.receipt_seconds.metric();
-        let histogram = receipts.get_histogram();
-        let buckets = histogram.get_bucket().iter();
-        let buckets = buckets.map(|bucket| (bucket.upper_bound(), bucket.cumulative_count()));
+        let (receipt_count, receipt_buckets) = read_histogram(&self.metrics.receipt_seconds);
+        let (timer_count, timer_buckets) = read_histogram(&self.metrics.timer_lateness_seconds);
         json!({
             "version": VERSION,
             "protocol_version": get_protocol_version(),
@@ -94,8 +93,11 @@ impl Reporter {
             "first_height": self.metrics.first_height.get(),
             "block_age_ms": snapshot.get_block_age().map(|age| age.as_millis() as u64),
             "transfer_count": self.metrics.transfers.get(),
-            "receipt_count": histogram.get_sample_count(),
-            "receipt_buckets": buckets.collect::<Vec<_>>(),
+            "receipt_count": receipt_count,
+            "receipt_buckets": receipt_buckets,
+            "timer_lateness_count": timer_count,
+            "timer_lateness_buckets": timer_buckets,
+            "steal_ms": read_steal_time().map(|time| time.as_millis() as u64),
             "disk_free_bytes": self.metrics.disk_free_bytes.get(),
             "members": members.collect::<Vec<_>>(),
             "status_age_ms": snapshot.created_at.elapsed().as_millis() as u64,
@@ -123,6 +125,7 @@ impl Reporter {
         registry.register(Box::new(info))?;
         registry.register(Box::new(create_offender_gauges(&snapshot.status)?))?;
         registry.register(Box::new(create_lane_gauges(&snapshot.status)?))?;
+        registry.register(Box::new(create_completion_counters(&snapshot.status)?))?;
         let families = [registry.gather(), self.metrics.registry.gather()].concat();
         TextEncoder::new().encode_to_string(&families)
     }
@@ -203,6 +206,30 @@ fn has_local_fault(snapshot: &Snapshot) -> bool {
         || snapshot.is_disk_stalled()
         || snapshot.activity.is_disk_full
         || snapshot.is_outdated()
+}
+
+/// Returns the number of samples, and each bucket's upper bound and cumulative count.
+fn read_histogram(histogram: &Histogram) -> (u64, Vec<(f64, u64)>) {
+    let metric = histogram.metric();
+    let buckets = metric.get_histogram().get_bucket().iter();
+    let buckets = buckets.map(|bucket| (bucket.upper_bound(), bucket.cumulative_count()));
+    (metric.get_histogram().get_sample_count(), buckets.collect())
+}
+
+fn create_completion_counters(status: &Status) -> prometheus::Result<IntCounterVec> {
+    let options = Opts::new(
+        "morrow_quorum_completions_total",
+        "Rounds in which the vote of this validator was the last of the first quorum.",
+    );
+    let counters = IntCounterVec::new(options, &["validator"])?;
+    for id in &status.members {
+        let count = status
+            .peers
+            .get(id.as_usize())
+            .map_or(0, |peer| peer.quorum_completion_count);
+        counters.with_label_values(&[id.to_string()]).inc_by(count);
+    }
+    Ok(counters)
 }
 
 /// One series per validator and offense, so that each new one raises an alert of its own.

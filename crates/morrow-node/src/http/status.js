@@ -68,13 +68,25 @@ function formatBytes(bytes) {
 }
 
 // Returns the upper bound of the histogram bucket that holds the quantile.
-function formatLatency(first, last, quantile) {
-  const count = last.receipt_count - first.receipt_count;
+function formatQuantile(name, quantile) {
+  const [first, last] = [samples[0].report, samples.at(-1).report];
+  const count = last[`${name}_count`] - first[`${name}_count`], buckets = last[`${name}_buckets`];
   if (count === 0) return NO_SAMPLES;
-  const bucket = last.receipt_buckets.find(
-    ([, total], index) => total - first.receipt_buckets[index][1] >= quantile * count);
-  if (!bucket) return `> ${last.receipt_buckets.at(-1)[0]} s`;
-  return `≤ ${bucket[0]} s`;
+  const bucket = buckets.find(([, total], index) => total - first[`${name}_buckets`][index][1] >= quantile * count);
+  return bucket ? `≤ ${bucket[0]} s` : `> ${buckets.at(-1)[0]} s`;
+}
+
+function formatStealTime(first, last) {
+  if (last.report.steal_ms === null || last.time - first.time < MIN_RATE_WINDOW_MS) return NO_SAMPLES;
+  return `${((100 * (last.report.steal_ms - first.report.steal_ms)) / (last.time - first.time)).toFixed(1)}%`;
+}
+
+// Returns, by member id, the percentage of recent rounds in which its vote completed the quorum.
+function listCompletionPercentages({ status }) {
+  const first = samples.find(({ report }) => report.status.epoch === status.epoch).report.status;
+  const counts = status.peers.map((peer, id) => peer.quorum_completion_count - first.peers[id].quorum_completion_count);
+  const total = counts.reduce((sum, count) => sum + count, 0);
+  return counts.map((count) => (count > 0 ? `${formatNumber((100 * count) / total)}%` : ""));
 }
 
 // Transfers arrive a block at a time, so the window runs from one block to another.
@@ -150,10 +162,13 @@ function renderFigures(report, validators) {
     [status.is_guarded ? "View (guarded)" : "View", formatNumber(report.view_in_epoch), leader ? `leader: ${leader.name}` : "of the latest block"],
     ["Mode", status.mode, MODE_DESCRIPTIONS[status.mode]],
     ["Skipped proposers", skipped.length, skipped.length > 3 ? "marked in the table" : skipped.join(", ")],
-    ["Delay estimate", formatDuration(status.delay_estimate_ms)],
+    ["Delay estimate", formatDuration(status.delay_estimate_ms),
+      status.quorum_round_trip_ms === null ? "no quorum answers" : `quorum round trip: ${formatDuration(status.quorum_round_trip_ms)}`],
+    ["Timer lateness p99", formatQuantile("timer_lateness", 0.99), "this machine"],
+    ["Steal time", formatStealTime(first, last), "withheld by the hypervisor"],
     ["Transfers per second", formatRate(first, last), "whole network"],
-    ["Receipt latency p50", formatLatency(first.report, report, 0.5), "this validator's clients"],
-    ["Receipt latency p99", formatLatency(first.report, report, 0.99), "this validator's clients"],
+    ["Receipt latency p50", formatQuantile("receipt", 0.5), "this validator's clients"],
+    ["Receipt latency p99", formatQuantile("receipt", 0.99), "this validator's clients"],
     ["Pending submissions", formatNumber(status.pending_transfer_count)],
     ["Data budget", formatByteRate(status.upload_bytes_per_second),
       `used: ${formatByteRate(status.data_usage_bytes_per_second)}${status.is_work_divided ? "; work is divided among peers" : ""}`],
@@ -163,7 +178,7 @@ function renderFigures(report, validators) {
   ]));
 }
 
-function createValidatorRow(validator, diagnosis) {
+function createValidatorRow(validator, diagnosis, completionPercentage) {
   const { isSelf, isFailed, state } = validator;
   const stateClass = isSelf || diagnosis.margin === null ? "muted" : isFailed ? "bad" : "good";
   const absentVote = diagnosis.state === "stalled" ? [validator.hasInvalidVotes ? "invalid" : "missing", "bad"] : [""];
@@ -173,6 +188,7 @@ function createValidatorRow(validator, diagnosis) {
     [state, stateClass],
     [validator.isSkipped ? "skipped" : "", "warning"],
     validator.hasVote ? ["yes", "good"] : absentVote,
+    [completionPercentage, "number"],
     [isSelf ? "" : formatDuration(validator.silent_ms), "number"],
     [formatBytes(validator.lane_pending_bytes), "number"],
     [validator.offenses.join("; "), "bad offenses"],
@@ -196,7 +212,8 @@ function renderReport(report) {
   renderFigures(report, validators);
   const getPriority = (validator) => 4 * (validator.offenses.length > 0) + 2 * validator.isFailed + validator.isSkipped;
   const sorted = [...validators].sort((a, b) => getPriority(b) - getPriority(a));
-  setContent("validators", sorted.map((validator) => createValidatorRow(validator, diagnosis)));
+  const percentages = listCompletionPercentages(report);
+  setContent("validators", sorted.map((validator) => createValidatorRow(validator, diagnosis, percentages[validator.id])));
 }
 
 function renderStaleness(error) {
