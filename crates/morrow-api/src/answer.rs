@@ -45,6 +45,8 @@ pub enum BusyReason {
     TooEarly,
     /// Too many lookups.
     RateLimited,
+    /// Block time has passed the deadline in the memo.
+    PastDeadline,
 }
 
 impl fmt::Display for BusyReason {
@@ -53,6 +55,7 @@ impl fmt::Display for BusyReason {
             Self::Overloaded => "the validator is overloaded",
             Self::Behind => "the validator is catching up, or disks are too full for new transfers",
             Self::TooEarly => "the id's creation time is ahead of the validator's clock",
+            Self::PastDeadline => "the validator says that the transfer's deadline has passed",
             Self::RateLimited => "the validator's lookup rate limit was reached",
         })
     }

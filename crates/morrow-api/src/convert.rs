@@ -179,6 +179,7 @@ impl From<BusyReason> for proto::BusyReason {
             BusyReason::Overloaded => Self::Overloaded,
             BusyReason::Behind => Self::Behind,
             BusyReason::TooEarly => Self::TooEarly,
+            BusyReason::PastDeadline => Self::PastDeadline,
             BusyReason::RateLimited => Self::RateLimited,
         }
     }
@@ -191,6 +192,7 @@ impl From<proto::BusyReason> for BusyReason {
             proto::BusyReason::Overloaded | proto::BusyReason::Unspecified => Self::Overloaded,
             proto::BusyReason::Behind => Self::Behind,
             proto::BusyReason::TooEarly => Self::TooEarly,
+            proto::BusyReason::PastDeadline => Self::PastDeadline,
             proto::BusyReason::RateLimited => Self::RateLimited,
         }
     }

@@ -1,6 +1,6 @@
 //! The JSON form of a verified block.
 
-use morrow_types::{LogHeader, MAX_JSON_NUMBER, TransferRef};
+use morrow_types::{LogHeader, MAX_JSON_NUMBER, Memo, TransferRef};
 
 use crate::VerifiedBlock;
 
@@ -18,11 +18,12 @@ impl VerifiedBlock {
             view,
             timestamp_ms,
             first_sequence,
+            previous,
             ..
         } = *header;
         let digest = header.compute_digest();
         let mut buffer = format!(
-        r#"{{"height":{height},"view":{view},"digest":"{digest}","timestamp_ms":{timestamp_ms},"transfers":["#
+        r#"{{"height":{height},"view":{view},"digest":"{digest}","previous":"{previous}","timestamp_ms":{timestamp_ms},"transfers":["#
     )
     .into_bytes();
         for (sequence, transfer) in self.iter() {
@@ -40,8 +41,7 @@ impl VerifiedBlock {
     }
 }
 
-/// Every value is a number, hexadecimal digits or letters from A to Z, so nothing needs escaping.
-/// `write!` would cost as much as verifying the transfer.
+/// Only `end_to_end_id` needs escaping. `write!` would cost as much as verifying the transfer.
 fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferRef) {
     let id = uuid::Uuid::from_bytes(*transfer.get_id().as_bytes()).hyphenated();
     buffer.extend_from_slice(br#"{"sequence":"#);
@@ -61,7 +61,27 @@ fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferR
     buffer.extend_from_slice(transfer.get_currency().as_bytes());
     buffer.extend_from_slice(br#"","memo":""#);
     append_hex(buffer, transfer.get_memo());
-    buffer.extend_from_slice(br#""}"#);
+    buffer.push(b'"');
+    let memo = Memo::decode(transfer.get_memo());
+    if let Some(time) = memo.expires_at_ms {
+        buffer.extend_from_slice(br#","expires_at_ms":"#);
+        buffer.extend_from_slice(itoa::Buffer::new().format(time).as_bytes());
+    }
+    if let Some(id) = memo.end_to_end_id {
+        buffer.extend_from_slice(br#","end_to_end_id":"#);
+        serde_json::to_writer(&mut *buffer, id).expect("a vector accepts every write");
+    }
+    for (prefix, token) in [
+        (r#","sender_token":""#, memo.sender_token),
+        (r#","receiver_token":""#, memo.receiver_token),
+    ] {
+        if let Some(token) = token {
+            buffer.extend_from_slice(prefix.as_bytes());
+            append_hex(buffer, token);
+            buffer.push(b'"');
+        }
+    }
+    buffer.push(b'}');
 }
 
 fn append_hex(buffer: &mut Vec<u8>, bytes: &[u8]) {

@@ -14,6 +14,7 @@ from .errors import (
 )
 from .header import CertifiedHeader, Header
 from .keys import SigningKey
+from .memo import Memo
 from .network import Network, Parameters
 from .nodes import Node, TlsCredentials, load_nodes
 from .outcome import (
@@ -46,6 +47,7 @@ __all__ = [
     "Header",
     "Invalid",
     "Lookup",
+    "Memo",
     "MorrowError",
     "Network",
     "Node",

@@ -184,9 +184,17 @@ impl<C> Submitter<C> {
         if reason == BusyReason::Overloaded {
             self.record_refused_transfer(now, tag);
         }
-        // An id from the future is a property of that transfer, which must not hold up the others.
+        // An early id or a past deadline is a property of that transfer, which must not hold up the others.
         let horizon = now + Duration::from_millis(self.network.parameters.transfer_lifetime_ms);
-        if reason != BusyReason::TooEarly || self.pending[&tag].expires_at <= horizon {
+        let is_early = reason == BusyReason::TooEarly && self.pending[&tag].expires_at > horizon;
+        let (transfer, expires_at) = (
+            self.pending[&tag].transfer.to_ref(),
+            self.pending[&tag].expires_at,
+        );
+        let unix_ms = transfer.get_id().get_created_ms()
+            + horizon.saturating_sub(expires_at).as_millis() as u64;
+        let is_late = reason == BusyReason::PastDeadline && transfer.is_past_deadline(unix_ms);
+        if !is_early && !is_late {
             self.record_refusal(now, from, sent_at);
         }
     }

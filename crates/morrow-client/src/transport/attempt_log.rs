@@ -101,6 +101,7 @@ fn get_answer_name(answer: &Answer) -> &'static str {
         Answer::Busy(BusyReason::Overloaded) => "busy_overloaded",
         Answer::Busy(BusyReason::Behind) => "busy_behind",
         Answer::Busy(BusyReason::TooEarly) => "busy_too_early",
+        Answer::Busy(BusyReason::PastDeadline) => "busy_past_deadline",
         Answer::Busy(BusyReason::RateLimited) => "busy_rate_limited",
         Answer::Pruned => "pruned",
         Answer::NotYetKnown => "not_yet_known",

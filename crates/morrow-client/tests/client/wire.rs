@@ -119,6 +119,7 @@ fn every_answer_survives_encoding() {
         BusyReason::Overloaded,
         BusyReason::Behind,
         BusyReason::TooEarly,
+        BusyReason::PastDeadline,
         BusyReason::RateLimited,
     ];
     let answers = [

@@ -9,6 +9,7 @@ use morrow_types::{
 };
 
 use super::window::DuplicateWindow;
+use crate::io::Refusal;
 
 /// What sequencing did with one transfer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -16,8 +17,8 @@ pub(crate) enum Placement {
     At(u32),
     /// Storage must answer: a duplicate, an expired id, or a full window.
     Dropped,
-    /// Only a later block can order its id.
-    TooEarly,
+    /// No block has ordered it, and this one cannot.
+    Refused(Refusal),
 }
 
 #[derive(Default)]
@@ -77,7 +78,7 @@ impl BodyInput {
         self.batches.iter().map(|hashed| hashed.keys.len()).sum()
     }
 
-    /// Orders the transfers that are within their lifetime and not in the window.
+    /// Orders the transfers that are within their lifetime and their deadline, and not in the window.
     pub fn build_body(mut self, network: &Network) -> BodyOutput {
         let (timestamp_ms, mut clock) = (self.timestamp_ms, std::mem::take(&mut self.clock));
         if self.version >= ProposalVersion::V4
@@ -98,7 +99,14 @@ impl BodyInput {
             let placed = transfers.map(|(index, transfer)| {
                 let created_ms = transfer.get_id().get_created_ms();
                 match clock.get_id_age(network, created_ms, timestamp_ms) {
-                    IdAge::TooEarly => Placement::TooEarly,
+                    IdAge::TooEarly => Placement::Refused(Refusal::TooEarly),
+                    IdAge::Current
+                        if clock.enforces_deadlines
+                            && transfer.is_past_deadline(timestamp_ms)
+                            && !self.window.contains(&hashed.keys[index]) =>
+                    {
+                        Placement::Refused(Refusal::PastDeadline)
+                    }
                     IdAge::Current if has_capacity && self.window.insert(&hashed.keys[index]) => {
                         last_created_ms = created_ms.max(last_created_ms);
                         Placement::At(builder.push(hashed, index, transfer.as_bytes().len()))
@@ -118,6 +126,58 @@ impl BodyInput {
             last_created_ms,
             placements: placements.into(),
             window: self.window,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::{Model, PublicKey, Signature};
+    use morrow_types::{Genesis, Memo, Parameters, TransferFields, TransferId, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn deadline_is_inclusive_and_applies_only_where_it_is_enforced() {
+        let network = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32])
+            .0
+            .to_network();
+        let memo = Memo {
+            expires_at_ms: Some(2000),
+            ..Memo::default()
+        };
+        let fields = TransferFields {
+            id: TransferId::new(1000, &[0; 10]),
+            sender: PublicKey([1; 32]),
+            receiver: PublicKey([2; 32]),
+            amount: 1,
+            currency: "EUR".parse().unwrap(),
+            memo: memo.encode().unwrap(),
+        };
+        let transfer = fields.sign_with(&network, |_| Signature([0; 64])).unwrap();
+        let root = BatchId::create_root(ValidatorIndex(0));
+        let batch = Arc::new(HashedBatch::new(
+            root,
+            1,
+            [transfer.to_ref()].into_iter().collect(),
+        ));
+        for (timestamp_ms, enforces_deadlines, count) in
+            [(2000, true, 1), (2001, true, 0), (2001, false, 1)]
+        {
+            let mut clock = ClockState::default();
+            clock.enforces_deadlines = enforces_deadlines;
+            let input = BodyInput {
+                version: ProposalVersion::CURRENT,
+                timestamp_ms,
+                clock,
+                batches: vec![batch.clone()],
+                window: DuplicateWindow::new(1),
+            };
+            let output = input.build_body(&network);
+            assert_eq!(
+                (output.body.keys.len(), output.window.get_key_count()),
+                (count, count)
+            );
         }
     }
 }

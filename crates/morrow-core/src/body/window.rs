@@ -47,6 +47,10 @@ impl DuplicateWindow {
         is_new
     }
 
+    pub fn contains(&self, key: &TransferKey) -> bool {
+        (self.groups.get(&key.second)).is_some_and(|group| group.contains(&key.hash))
+    }
+
     pub fn extend(&mut self, keys: &[TransferKey]) {
         for key in keys {
             self.insert(key);

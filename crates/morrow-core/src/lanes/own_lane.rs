@@ -16,7 +16,7 @@ use crate::body::Placement;
 
 use crate::flow::cost::Charge;
 use crate::flow::get_congestion_delay;
-use crate::io::{BatchStage, Context, Event, Ticket};
+use crate::io::{BatchStage, Context, Event, Refusal, Ticket};
 use crate::pacemaker::delays::get_retransmission_timeout;
 
 /// What one durable block means for the own lane's clients.
@@ -25,8 +25,8 @@ pub(crate) struct Resolutions {
     pub receipts: Vec<(Ticket, u32)>,
     /// Duplicates and expired transfers, which only storage can answer.
     pub lookups: Vec<(Ticket, Transfer)>,
-    /// Transfers that this validator admitted under a clock that is ahead of the network's.
-    pub early_tickets: Vec<Ticket>,
+    /// Transfers whose times the block's timestamp excludes.
+    pub refusals: Vec<(Ticket, Refusal)>,
     /// Transfers that need another batch.
     pub(super) retries: Vec<(Ticket, Transfer)>,
 }
@@ -270,7 +270,9 @@ impl OwnLane {
                     Some(Placement::Dropped) => {
                         resolutions.lookups.push((ticket, transfer.to_transfer()))
                     }
-                    Some(Placement::TooEarly) => resolutions.early_tickets.push(ticket),
+                    Some(Placement::Refused(refusal)) => {
+                        resolutions.refusals.push((ticket, *refusal))
+                    }
                     None if has_expired(transfer) => {
                         resolutions.lookups.push((ticket, transfer.to_transfer()))
                     }

@@ -217,5 +217,6 @@ fn to_answer(refusal: Refusal) -> Answer {
         Refusal::Overloaded => Answer::Busy(BusyReason::Overloaded),
         Refusal::Behind => Answer::Busy(BusyReason::Behind),
         Refusal::TooEarly => Answer::Busy(BusyReason::TooEarly),
+        Refusal::PastDeadline => Answer::Busy(BusyReason::PastDeadline),
     }
 }

@@ -89,7 +89,9 @@ fn correct_clocks_give_the_true_time_and_no_state() {
     for stall_ms in [0, 400, 9000, 0] {
         log.now_ms += stall_ms;
         assert_eq!(log.add_blocks(1, 0), 0);
-        assert_eq!(log.clock, ClockState::default());
+        let mut expected = ClockState::default();
+        expected.enforces_deadlines = true;
+        assert_eq!(log.clock, expected);
     }
 }
 

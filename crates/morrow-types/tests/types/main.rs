@@ -6,6 +6,7 @@ mod encoding;
 mod epochs;
 mod evidence;
 mod fixture;
+mod memo;
 mod merkle;
 mod network;
 mod report_codec;

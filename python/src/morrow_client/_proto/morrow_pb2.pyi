@@ -41,6 +41,8 @@ class _BusyReasonEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_BusyReason
     """The id's creation time is too far ahead of the validator's clock."""
     BUSY_REASON_RATE_LIMITED: _BusyReason.ValueType  # 4
     """Too many lookups."""
+    BUSY_REASON_PAST_DEADLINE: _BusyReason.ValueType  # 5
+    """Block time has passed the deadline in the memo. This proves nothing; only the verified log does."""
 
 class BusyReason(_BusyReason, metaclass=_BusyReasonEnumTypeWrapper): ...
 
@@ -53,6 +55,8 @@ BUSY_REASON_TOO_EARLY: BusyReason.ValueType  # 3
 """The id's creation time is too far ahead of the validator's clock."""
 BUSY_REASON_RATE_LIMITED: BusyReason.ValueType  # 4
 """Too many lookups."""
+BUSY_REASON_PAST_DEADLINE: BusyReason.ValueType  # 5
+"""Block time has passed the deadline in the memo. This proves nothing; only the verified log does."""
 Global___BusyReason: _TypeAlias = BusyReason  # noqa: Y015
 
 @_typing.final
