@@ -61,6 +61,7 @@ define_commands! {
     Status => status,
     Follow => follow,
     Observe => observe,
+    Sink => sink,
     #[cfg(feature = "simulation")]
     Sim => sim,
     Archive => archive,

@@ -22,6 +22,7 @@ pub mod reconfigure;
 pub mod recover;
 #[cfg(feature = "simulation")]
 pub mod sim;
+pub mod sink;
 pub mod status;
 pub mod submit;
 pub mod validator;

@@ -1,0 +1,119 @@
+//! The connection to PostgreSQL.
+
+use std::error::Error as _;
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+/// For a connection's setup, and for data that the server's machine does not acknowledge.
+const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How to reach the database.
+pub struct DatabaseConfig {
+    config: Config,
+    tls: MakeRustlsConnect,
+}
+
+impl DatabaseConfig {
+    /// With `ca_certificate`, the connection requires TLS and verifies the server. Without it, the
+    /// server must be on this machine, unless `url` has `sslmode=disable`.
+    pub fn new(url: &str, ca_certificate: Option<&Path>) -> Result<Self> {
+        // The library's error can quote a part of the password.
+        let mut config: Config = (url.parse().ok()).context(
+            "the database URL is invalid; expected postgresql://USER@HOST:PORT/DATABASE",
+        )?;
+        let mut roots = RootCertStore::empty();
+        if let Some(path) = ca_certificate {
+            let certificates = CertificateDer::pem_file_iter(path)
+                .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            roots.add_parsable_certificates(certificates);
+            ensure!(!roots.is_empty(), "{} has no certificate", path.display());
+            config.ssl_mode(SslMode::Require);
+        } else {
+            let mode = config.get_ssl_mode();
+            ensure!(
+                mode == SslMode::Disable || (mode == SslMode::Prefer && is_local(&config)),
+                "the database needs TLS; pass --database-ca-certificate, or add sslmode=disable to its URL"
+            );
+            config.ssl_mode(SslMode::Disable);
+        }
+        config
+            .tcp_user_timeout(NETWORK_TIMEOUT)
+            .keepalives_idle(NETWORK_TIMEOUT / 3);
+        config
+            .keepalives_interval(NETWORK_TIMEOUT / 3)
+            .connect_timeout(NETWORK_TIMEOUT / 3);
+        let tls = ClientConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Self {
+            config,
+            tls: MakeRustlsConnect::new(tls),
+        })
+    }
+
+    pub(crate) async fn connect(&self) -> Result<Client> {
+        let attempt = tokio::time::timeout(NETWORK_TIMEOUT, self.config.connect(self.tls.clone()));
+        let (client, connection) = attempt.await??;
+        // The client's next call reports a failure of the connection.
+        tokio::spawn(connection);
+        Ok(client)
+    }
+}
+
+fn is_local(config: &Config) -> bool {
+    let is_local_host = |host: &Host| match host {
+        Host::Tcp(name) => {
+            name == "localhost" || name.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+        }
+        Host::Unix(_) => true,
+    };
+    config.get_hosts().iter().all(is_local_host)
+        && config.get_hostaddrs().iter().all(IpAddr::is_loopback)
+}
+
+/// Returns whether `error` is one that a restart or a failover of the server causes.
+pub(crate) fn is_outage(error: &anyhow::Error) -> bool {
+    let Some(error) = error.downcast_ref::<tokio_postgres::Error>() else {
+        return error.is::<tokio::time::error::Elapsed>();
+    };
+    match error.code() {
+        // The classes are connection exception, rollback, insufficient resources and intervention.
+        Some(state) => {
+            matches!(state.code().get(..2), Some("08" | "40" | "53" | "57"))
+                || *state == SqlState::READ_ONLY_SQL_TRANSACTION
+        }
+        None => error.is_closed() || error.source().is_some_and(|it| it.is::<std::io::Error>()),
+    }
+}
+
+#[test]
+fn only_a_local_server_is_used_without_tls_by_default() {
+    for (url, is_accepted) in [
+        ("postgresql://bank@localhost/ledger", true),
+        ("host=/run/postgresql user=bank", true),
+        ("postgresql://bank@database.invalid/ledger", false),
+        (
+            "postgresql://bank@localhost/ledger?hostaddr=192.0.2.1",
+            false,
+        ),
+        (
+            "postgresql://bank@database.invalid/ledger?sslmode=disable",
+            true,
+        ),
+    ] {
+        assert_eq!(DatabaseConfig::new(url, None).is_ok(), is_accepted, "{url}");
+    }
+}

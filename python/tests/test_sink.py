@@ -1,0 +1,199 @@
+"""`morrow sink postgres`, with a real server."""
+
+import json
+import random
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from devnet import BINARY, TIMEOUT_S, VALIDATOR_COUNT, Devnet, run_morrow, wait_until
+from morrow_client import Acknowledged, Client, Memo, SigningKey
+from postgres import Postgres, start_postgres
+
+COLUMNS = "sequence, id, encode(sender, 'hex'), encode(receiver, 'hex'), amount, currency"
+
+
+@pytest.fixture
+def postgres() -> Iterator[Postgres]:
+    with start_postgres() as server:
+        yield server
+
+
+def create_command(directory: Path, url: str) -> list[str]:
+    return [BINARY, "sink", "postgres", f"--directory={directory}", f"--database-url={url}"]
+
+
+def run_sink(directory: Path, url: str, to_height: int, *flags: str) -> str:
+    """Returns the standard error of a failed run, or the empty string."""
+    command = [*create_command(directory, url), f"--to-height={to_height}", *flags]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    return result.stderr if result.returncode else ""
+
+
+@contextmanager
+def start_process(command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(command) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def submit_transfers(devnet: Devnet, amounts: list[int], memo: bytes = b"") -> int:
+    """Returns the last height."""
+    key, height = SigningKey.generate(), 0
+    with Client.from_directory(devnet.directory) as client:
+        for amount in amounts:
+            outcome = client.submit(
+                key.sign_transfer(
+                    client.network, receiver=bytes(32), amount=amount, currency="EUR", memo=memo
+                )
+            )
+            assert isinstance(outcome, Acknowledged)
+            height = outcome.receipt.certified.header.height
+    return height
+
+
+def wait_for_progress(postgres: Postgres) -> None:
+    height = postgres.get_height()
+    wait_until("the sink commits blocks", lambda: postgres.get_height() > height + 3)
+
+
+def check_rows(devnet: Devnet, postgres: Postgres) -> int:
+    """Compares the table with the log up to the cursor, and returns the row count."""
+    output = run_morrow(
+        "follow",
+        f"--directory={devnet.directory}",
+        f"--to-height={postgres.get_height()}",
+        "--json",
+    )
+    expected = [
+        [
+            str(transfer[name])
+            for name in ("sequence", "id", "sender", "receiver", "amount", "currency")
+        ]
+        for line in output.splitlines()
+        for transfer in json.loads(line)["transfers"]
+    ]
+    assert postgres.run_query(f"SELECT {COLUMNS} FROM transfers ORDER BY 1") == expected
+    return len(expected)
+
+
+def test_columns_and_totals_hold_every_value(devnet: Devnet, postgres: Postgres) -> None:
+    memo = Memo(expires_at_ms=2**48 - 1, end_to_end_id="\\é'\"", receiver_token=b"\0", body=b"\1")
+    amounts = [0, 1, 10_000, 2**64 - 1, 2**64 - 1]
+    height = submit_transfers(devnet, amounts, memo.encode())
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    assert check_rows(devnet, postgres) == len(amounts)
+    query = "SELECT DISTINCT extract(epoch FROM expires_at), end_to_end_id, sender_token IS NULL, "
+    assert postgres.run_query(query + "receiver_token, memo FROM transfers") == [
+        ["281474976710.655000", memo.end_to_end_id, "t", "\\x00", "\\x01"]
+    ]
+    totals = postgres.run_query("SELECT sum(transfer_count), sum(amount) FROM daily_totals")
+    assert totals == [[str(len(amounts)), str(sum(amounts))]]
+    heights = (f"--from-height={height}", f"--to-height={height}")
+    [transfer] = json.loads(
+        run_morrow("follow", "--directory", devnet.directory, *heights, "--json")
+    )["transfers"]
+    fields = [
+        transfer.get(name)
+        for name in ("expires_at_ms", "end_to_end_id", "sender_token", "receiver_token")
+    ]
+    assert fields == [memo.expires_at_ms, memo.end_to_end_id, None, "00"]
+
+
+def test_kills_a_second_sink_and_a_restored_database_write_each_transfer_once(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    command = create_command(devnet.directory, postgres.url)
+    load = [
+        BINARY,
+        "bench",
+        "load",
+        f"--directory={devnet.directory}",
+        "--rate=1000",
+        "--duration=600",
+    ]
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    with start_process(load), start_process(command) as sink:
+        for _ in range(6):
+            with start_process(command):
+                wait_for_progress(postgres)
+                time.sleep(random.uniform(0, 0.1))
+        for script in "cp -a data backup", "rm -r data && mv backup data":
+            postgres.crash_server()
+            postgres.run_program("sh", "-c", script)
+            postgres.start_server()
+            wait_for_progress(postgres)
+        height = submit_transfers(devnet, [1])
+        wait_until("the sink has caught up", lambda: postgres.get_height() >= height)
+        sink.terminate()
+        assert sink.wait(TIMEOUT_S) == 0
+    # This waits for a commit that the server is still processing.
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    assert check_rows(devnet, postgres) > 1000
+
+
+def test_generation_stops_the_sink_and_withdraws_rows_once_it_is_accepted(
+    devnet: Devnet, postgres: Postgres, tmp_path: Path
+) -> None:
+    def restart_validators(script: str) -> None:
+        for index in range(VALIDATOR_COUNT):
+            devnet.kill_validator(index)
+        subprocess.run(["sh", "-ec", script], cwd=devnet.directory, check=True)
+        for index in range(VALIDATOR_COUNT):
+            devnet.start_validator(index)
+        wait_until("all are ready", lambda: all(map(devnet.is_ready, range(VALIDATOR_COUNT))))
+
+    submit_transfers(devnet, [1])
+    restart_validators(
+        "cp genesis.json ..; for it in validator-?; do cp -a $it/data $it/backup; done"
+    )
+    old_genesis, height = f"--genesis={tmp_path}/genesis.json", submit_transfers(devnet, [2])
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    restart_validators(
+        "for it in validator-?; do rm -r $it/data; mv $it/backup $it/data; done;"
+        f"'{BINARY}' recover rehearse --directory ."
+    )
+    height = max(height + 1, submit_transfers(devnet, [3]))
+    assert "--accept-generation" in run_sink(devnet.directory, postgres.url, height, old_genesis)
+    query = "SELECT sequence, amount FROM {} ORDER BY 1"
+    assert postgres.run_query(query.format("transfers")) == [["1", "1"], ["2", "2"]]
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    assert postgres.run_query(query.format("transfers")) == [["1", "1"], ["2", "3"]]
+    assert postgres.run_query(query.format("withdrawn_transfers")) == [["2", "2"]]
+    assert "the genesis file lacks" in run_sink(devnet.directory, postgres.url, 1, old_genesis)
+
+
+def test_foreign_table_and_other_network_are_refused(
+    devnet: Devnet, postgres: Postgres, tmp_path: Path
+) -> None:
+    postgres.run_query("CREATE TABLE transfers (name text)")
+    assert '"transfers" already exists' in run_sink(devnet.directory, postgres.url, 1)
+    postgres.run_query("DROP TABLE transfers")
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    run_morrow("init", "--directory", tmp_path / "other", f"--base-port={devnet.base_port}")
+    assert "another network" in run_sink(tmp_path / "other", postgres.url, 2)
+
+
+def test_tls_verifies_the_server(devnet: Devnet, postgres: Postgres) -> None:
+    for name in "data/server", "other":
+        postgres.run_program(
+            *f"openssl req -x509 -newkey ed25519 -noenc -keyout {name}.key -out {name}.crt".split(),
+            *("-subj", "/CN=database", "-addext", "subjectAltName=IP:127.0.0.1"),
+            *("-addext", "basicConstraints=CA:FALSE"),
+        )
+    trusted, other = (
+        f"--database-ca-certificate={postgres.directory}/{name}.crt"
+        for name in ("data/server", "other")
+    )
+    assert "needs TLS" in run_sink(devnet.directory, f"{postgres.url}?sslmode=require", 1)
+    assert "does not support TLS" in run_sink(devnet.directory, postgres.url, 1, trusted)
+    postgres.crash_server()
+    postgres.start_server("-c ssl=on")
+    assert "certificate" in run_sink(devnet.directory, postgres.url, 1, other, "--timeout=0")
+    assert run_sink(devnet.directory, postgres.url, 1, trusted) == ""
