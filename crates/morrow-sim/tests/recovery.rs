@@ -10,6 +10,7 @@ fn run_seed(seed: u64, validators: usize, weaken: Option<RecoveryWeakening>) -> 
         seed,
         validators,
         weaken,
+        uses_min_quorum: false,
     })
 }
 
@@ -29,6 +30,22 @@ fn network_recovers_from_every_disaster() {
             let mut disasters = reports.iter().flat_map(|it| &it.disasters);
             assert!(disasters.any(|it| it.strategy == *strategy), "{strategy:?}");
         }
+    }
+}
+
+#[test]
+fn network_with_the_smallest_quorum_recovers() {
+    for seed in 0..20 {
+        let report = run_recovery(RecoveryScenario {
+            seed,
+            validators: 6,
+            weaken: None,
+            uses_min_quorum: true,
+        });
+        assert!(
+            report.violations.is_empty() && report.generation_count == 2,
+            "{report:?}"
+        );
     }
 }
 

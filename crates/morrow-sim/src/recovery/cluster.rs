@@ -10,7 +10,7 @@ use morrow_crypto::{KeySet, Model};
 use morrow_storage::{BlockReader, MemoryDisk};
 use morrow_types::{
     Envelope, Genesis, Height, MemberId, Message, Parameters, Subject, Transfer, TransferFields,
-    TransferId, encode, get_default_quorum,
+    TransferId, encode, get_quorum_range,
 };
 use xxhash_rust::xxh3::Xxh3;
 
@@ -70,8 +70,13 @@ impl Cluster {
             delay_bound_ms: 50,
             ..Parameters::default()
         };
-        let (genesis, keys) =
-            Genesis::deal::<Model>(count, get_default_quorum(count), parameters, seed);
+        let (min_quorum, default_quorum) = get_quorum_range(count).into_inner();
+        let quorum = if scenario.uses_min_quorum {
+            min_quorum
+        } else {
+            default_quorum
+        };
+        let (genesis, keys) = Genesis::deal::<Model>(count, quorum, parameters, seed);
         let (network, keys) = (genesis.to_network(), Arc::new(keys));
         let create_node = |member: MemberId| {
             let disk = MemoryDisk::new();
@@ -90,7 +95,7 @@ impl Cluster {
             scenario,
             random: create_stream(scenario.seed, "recovery"),
             nodes: (0..count as u16).map(MemberId).map(create_node).collect(),
-            honest_count: network.quorum,
+            honest_count: default_quorum,
             history: History::new(&network),
             trace: Xxh3::new(),
             interrupted_step_count: 0,

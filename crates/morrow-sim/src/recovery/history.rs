@@ -149,7 +149,7 @@ impl History {
                 self.add_violation(RecoveryCheck::TimeReversed, message);
             }
         }
-        let hostile_count = self.network.validator_count - self.network.quorum;
+        let hostile_count = self.network.get_thresholds().get_fault_count();
         let lost = self
             .stored_voters
             .iter()

@@ -34,6 +34,8 @@ pub struct RecoveryScenario {
     pub validators: usize,
     /// The rule that the run replaces with a naive one.
     pub weaken: Option<RecoveryWeakening>,
+    /// Whether the group key has the smallest safe quorum, and not n - f.
+    pub uses_min_quorum: bool,
 }
 
 /// The result of a run.

@@ -20,6 +20,9 @@ pub struct Arguments {
     /// The number of validators, of which f are hostile
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(MIN_VALIDATORS as i64..=MAX_VALIDATORS as i64))]
     validators: u16,
+    /// Use the smallest safe quorum instead of n - f
+    #[arg(long)]
+    min_quorum: bool,
     /// Replace one rule with a naive one; docs/recovery.md lists them
     #[arg(long, value_name = "NAME")]
     weaken: Option<RecoveryWeakening>,
@@ -28,6 +31,7 @@ pub struct Arguments {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let run_seed = |offset| {
         run_recovery(RecoveryScenario {
+            uses_min_quorum: arguments.min_quorum,
             seed: arguments.seed.wrapping_add(offset),
             validators: arguments.validators.into(),
             weaken: arguments.weaken,
