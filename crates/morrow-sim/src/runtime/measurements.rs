@@ -1,5 +1,7 @@
 //! Measures the service that the honest banks get.
 
+use std::collections::BTreeMap;
+
 use morrow_client::{Outcome, UnknownCause};
 use morrow_types::Height;
 
@@ -27,6 +29,8 @@ pub(super) struct Measurements {
     durable_times: Vec<Micros>,
     max_durable_lag: Micros,
     pub stages: Stages,
+    /// By kind, the messages and bytes that all honest validators have received.
+    pub received: BTreeMap<&'static str, [u64; 2]>,
 }
 
 impl Measurements {
@@ -43,6 +47,7 @@ impl Measurements {
             drain_time: 0,
             durable_times: Vec::new(),
             max_durable_lag: 0,
+            received: BTreeMap::new(),
             stages: Stages::new(scenario.count_processes()),
         }
     }
