@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_core::Sender;
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{Channel, MemberId, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -18,7 +18,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use self::departure::DepartureNotices;
 pub use self::purpose::Purpose;
-use self::upgrade::UpgradeNotices;
+use self::upgrade::{LEGACY_VERSION, UpgradeNotices};
 use super::path::Route;
 use super::roster::{Admission, PeerRoster};
 use super::tls::{IdentityHint, create_configs, decode_identity};
@@ -195,12 +195,25 @@ impl Handshaker {
         if let Purpose::Link(Route::Relayed(_)) = purpose {
             mesh_turn.await;
         }
-        let (_, config) = create_configs(
-            &self.roster.choose_listener_identity(expected),
-            &self.roster.list_identities(),
-        )?;
+        let mut identities = self.roster.list_identities();
+        let departed_members = Vec::from_iter(
+            (self.upgrades.iter())
+                .flat_map(UpgradeNotices::list_departed_members)
+                .filter(|member| !identities.contains(&member.identity)),
+        );
+        identities.extend(departed_members.iter().map(|member| member.identity));
+        let (_, config) =
+            create_configs(&self.roster.choose_listener_identity(expected), &identities)?;
         let result = start.into_stream(Arc::new(config)).await;
         let mut stream = result.map_err(describe_tls_error)?.into();
+        let identity = get_peer_identity(&stream);
+        if let Some(departed) = departed_members
+            .iter()
+            .find(|it| Some(it.identity) == identity)
+        {
+            self.upgrade_departed_peer(&mut stream, *departed).await?;
+            bail!("the peer has left the network");
+        }
         let (peer, admission) = self.identify_peer(&stream)?;
         let Purpose::Link(route) = purpose else {
             return Ok(Inbound::Tunnel(TunnelRequester { stream, admission }));
@@ -227,9 +240,25 @@ impl Handshaker {
         }))
     }
 
+    /// Sends `peer` the upgrade notice if it speaks [`LEGACY_VERSION`]. Otherwise it gets no `Hello`,
+    /// which it counts as a refusal.
+    async fn upgrade_departed_peer(
+        &self,
+        stream: &mut TlsStream<TcpStream>,
+        peer: Sender,
+    ) -> Result<()> {
+        let version = u32::from(read_hello(stream).await?.max_version);
+        if let Some(notices) = &self.upgrades
+            && version == LEGACY_VERSION
+        {
+            self.write_hello(stream, Channel::Control).await?;
+            notices.send_notice(stream, peer.member, version).await?;
+        }
+        Ok(())
+    }
+
     fn identify_peer(&self, stream: &TlsStream<TcpStream>) -> Result<(MemberId, Admission)> {
-        let keys = stream.get_ref().1.peer_certificates();
-        let identity = keys.and_then(<[_]>::first).and_then(decode_identity);
+        let identity = get_peer_identity(stream);
         let admission = identity.and_then(|identity| self.roster.admit_identity(&identity));
         let admission = admission.context("the peer is not a member")?;
         let peer = admission.sender.member;
@@ -287,6 +316,10 @@ impl Handshaker {
         );
         Ok(())
     }
+}
+
+fn get_peer_identity(stream: &TlsStream<TcpStream>) -> Option<PublicKey> {
+    decode_identity(stream.get_ref().1.peer_certificates()?.first()?)
 }
 
 async fn read_hello(stream: &mut TlsStream<TcpStream>) -> Result<Hello> {

@@ -248,6 +248,40 @@ fn member_that_was_down_follows_two_upgrades_by_itself() {
     network.pay_transfers();
 }
 
+/// Release 0.4.1 cannot decode a handover with a fresh key, so it must get the upgrade's first.
+#[test]
+fn member_that_missed_an_upgrade_and_its_removal_switches_and_erases_its_share() {
+    let mut network = TestNetwork::initialize_with_next_release();
+    let start_earlier_release = |network: &mut TestNetwork, id| {
+        let mut command = network.create_validator_command(id);
+        command.env("MORROW_SIMULATED_PROTOCOL", "5");
+        network.spawn(id, command);
+    };
+    network.run_script("cp genesis.json validator-3");
+    network.edit_config(3, |it| it.genesis = "genesis.json".into());
+    for id in 0..4 {
+        network.install_release(id, CURRENT, create_release_script(CURRENT));
+        start_earlier_release(&mut network, id);
+    }
+    network.wait_until_voting_under(5, 0..4);
+    network.stop_validator(3, Signal::KILL);
+    network.upgrade_members(CURRENT, 0..3);
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 3 --no-submit");
+    network.spawn(4, network.create_validator_command(4));
+    network.read_output("reconfigure submit --directory . --channel changes/2-1 --wait 90");
+    // After a further change, no peer admits the departed member.
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+
+    start_earlier_release(&mut network, 3);
+    wait_until("the share is erased", || network.count_sharings(3) == 0);
+    let log = network.read_log(3);
+    let (earlier_log, _) = log.split_once("switching to the binary").unwrap();
+    let mut entries = earlier_log
+        .lines()
+        .filter(|line| line.contains("entered a new epoch"));
+    assert!(entries.any(|line| line.contains("epoch=1")), "{log}");
+}
+
 #[test]
 fn skipped_member_waits_for_its_binary_across_a_crash_and_a_wipe() {
     let mut network = TestNetwork::initialize_with_next_release();

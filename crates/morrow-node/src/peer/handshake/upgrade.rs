@@ -4,6 +4,9 @@
 //! every version. The earlier side sends [`REQUEST`], or closes the connection if it already has
 //! the handover. The later side answers with a little-endian `u32` length and the encoded handover.
 //! It ignores the `Hello`'s network id, because the handover's certificate names the network.
+//!
+//! Release 0.4.1 gets it even after its member's removal, because only the next binary can decode
+//! a departure notice with a fresh key.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +22,8 @@ use crate::lock::Mutex;
 use crate::snapshot::SnapshotCell;
 
 const REQUEST: u8 = 1;
+/// The protocol version of release 0.4.1.
+pub const LEGACY_VERSION: u32 = 5;
 /// A handover for 300 members has less than 100 KiB.
 const MAX_NOTICE_BYTES: u32 = 1 << 20;
 /// Bounds the traffic and the work that one peer can cause.
@@ -37,6 +42,17 @@ impl UpgradeNotices {
             inputs,
             exchanged_at: Mutex::default(),
         }
+    }
+
+    /// Returns the members that have departed since the handover that ended [`LEGACY_VERSION`].
+    pub fn list_departed_members(&self) -> Vec<Sender> {
+        let membership = self.snapshot.get().membership.clone();
+        Handover::find_upgrade(&membership.handovers, LEGACY_VERSION)
+            .into_iter()
+            .flat_map(|handover| &handover.configuration.change.members)
+            .filter(|member| membership.configuration.change.has_departed(member.id))
+            .map(Sender::from)
+            .collect()
     }
 
     /// Answers the request of `peer`, which speaks the earlier `peer_version`.

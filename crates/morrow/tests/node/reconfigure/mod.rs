@@ -130,7 +130,7 @@ impl TestNetwork {
         });
     }
 
-    fn count_sharings(&self, id: usize) -> usize {
+    pub fn count_sharings(&self, id: usize) -> usize {
         let later_count = self
             .get_path(id, "epochs")
             .read_dir()
