@@ -1,7 +1,7 @@
 //! The rules that make the boundary between two epochs safe. `docs/epochs.md` argues for each.
 
 use morrow_crypto::Digest;
-use morrow_types::{LogHeader, Proposal, View};
+use morrow_types::{Handover, LogHeader, LogVerifier, Message, Proposal, View};
 
 /// The rules of an epoch boundary.
 ///
@@ -20,6 +20,11 @@ pub struct BoundaryRules {
     /// Takes the vote floor and the prune floor of a validator that lost state in an earlier epoch.
     /// Returns whether it cannot have voted in a later epoch before that loss.
     pub is_loss_resolved: fn(View, View) -> bool,
+    /// Returns whether a verified handover has the links that other verifiers need from it.
+    pub has_complete_links: fn(&LogVerifier, &Handover) -> bool,
+    /// Takes a message, its sender's epoch and the own one. Returns whether it may need an unknown
+    /// key, under which an honest peer's certificate would look forged.
+    pub needs_later_key: fn(&Message, u64, u64) -> bool,
 }
 
 impl Default for BoundaryRules {
@@ -32,6 +37,18 @@ impl Default for BoundaryRules {
             is_loss_resolved: |vote_floor, prune_floor| {
                 prune_floor > vote_floor && prune_floor.get_epoch() == vote_floor.get_epoch()
             },
+            has_complete_links: LogVerifier::has_complete_links,
+            needs_later_key,
         }
+    }
+}
+
+fn needs_later_key(message: &Message, sender_epoch: u64, epoch: u64) -> bool {
+    // The handover that ends an epoch has this view, and that epoch's key.
+    let end_view = View::from_epoch(epoch + 1);
+    match message {
+        Message::BlockChunk(chunk) => chunk.certified.header.view > end_view,
+        Message::Certificate(_) => sender_epoch > epoch,
+        _ => false,
     }
 }

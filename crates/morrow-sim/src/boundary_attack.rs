@@ -1,6 +1,6 @@
 //! What a hostile member does across epochs, beside its behavior within each.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,11 @@ const HISTORY_LENGTH: usize = 48;
 /// A departed member is silent for this long between requests, so that a peer takes it to be
 /// inactive and downloads from others.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(4);
+/// From this epoch on, a peer's first request gets the real handover without its links.
+const FIRST_EPOCH_WITH_LINKS: u64 = 2;
 
-/// Replays messages under other epochs, claims an epoch that does not exist, and forges handovers.
+/// Replays messages under other epochs, claims an epoch that does not exist, forges handovers,
+/// and drops key links from real ones.
 /// After its removal, it tries to read a later block from every peer that still talks to it.
 pub(crate) struct BoundaryAttacker {
     manager: EpochManager,
@@ -26,6 +29,8 @@ pub(crate) struct BoundaryAttacker {
     /// The latest durability certificate that a peer has sent, with its height.
     latest_certificate: Option<(Height, Message)>,
     is_departed: bool,
+    /// The peers that have asked for this epoch's handover.
+    requesters: BTreeSet<MemberId>,
     next_request_at: BTreeMap<MemberId, Duration>,
     history: VecDeque<Message>,
     outputs: VecDeque<MemberOutput>,
@@ -39,6 +44,7 @@ impl BoundaryAttacker {
             latest_block: None,
             latest_certificate: None,
             is_departed: false,
+            requesters: BTreeSet::new(),
             next_request_at: BTreeMap::new(),
             history: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -106,6 +112,7 @@ impl BoundaryAttacker {
             }
             Output::Peers(table) if table.configuration.change.epoch > epoch => {
                 self.configuration = table.configuration.clone();
+                self.requesters.clear();
                 self.is_departed = self.manager.get_status(Now::default()).participation
                     == Participation::Departed;
                 while let Some(message) = self.history.pop_back() {
@@ -136,7 +143,9 @@ impl Machine for BoundaryAttacker {
                         },
                 },
                 Some(block),
-            ) => {
+            ) if self.configuration.change.epoch < FIRST_EPOCH_WITH_LINKS
+                || !self.requesters.insert(from.member) =>
+            {
                 let mut configuration = self.configuration.clone();
                 Arc::make_mut(&mut configuration).change.epoch += 2;
                 let message = Message::Handover(Arc::new(Handover {
@@ -156,9 +165,14 @@ impl Machine for BoundaryAttacker {
 
     fn poll_output(&mut self) -> Option<MemberOutput> {
         self.outputs.pop_front().or_else(|| {
-            self.manager
-                .poll_output()
-                .inspect(|output| self.observe_output(output))
+            let mut output = self.manager.poll_output()?;
+            if let Output::Send { message, .. } = &mut output
+                && let Message::Handover(handover) = &mut message.message
+            {
+                Arc::make_mut(handover).earlier_links.clear();
+            }
+            self.observe_output(&output);
+            Some(output)
         })
     }
 

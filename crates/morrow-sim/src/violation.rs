@@ -58,6 +58,7 @@ pub enum Check {
     UnpreparedHandover,
     EarlyErasure,
     DisclosedBlock,
+    MissingKeyLink,
     WrongSeed,
     DifferentLeaders,
     HostileLeadership,
@@ -115,6 +116,7 @@ impl Check {
             | Self::UnpreparedHandover
             | Self::EarlyErasure
             | Self::DisclosedBlock
+            | Self::MissingKeyLink
             | Self::TooFewHolders => Promise::P2,
             Self::WrongSeed
             | Self::DifferentLeaders

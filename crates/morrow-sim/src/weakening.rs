@@ -126,6 +126,10 @@ pub enum Weakening {
     AnyListedKey,
     /// A validator that has lost its data directory trusts the key of genesis again
     ForgottenKeys,
+    /// A fetched handover is stored although it lacks the links of earlier keys
+    UncheckedLinks,
+    /// A certificate of a later epoch is verified under the last known key
+    BlamedUnknownKeys,
 }
 
 impl Weakening {
@@ -184,6 +188,8 @@ impl Weakening {
             Self::EarlyHandover => rules.max_uncertified_blocks = u64::MAX,
             Self::ForgottenWindow => rules.get_window_time_ms = |_| u64::MAX / 2,
             Self::ForgottenEpoch => rules.is_loss_resolved = |_, _| true,
+            Self::UncheckedLinks => rules.has_complete_links = |_, _| true,
+            Self::BlamedUnknownKeys => rules.needs_later_key = |_, _, _| false,
             _ => {}
         }
         rules

@@ -65,6 +65,7 @@ fn select_weakening(check: Check, seed: u64) -> (Weakening, Scenario) {
         Check::UnpreparedHandover => (UncheckedPreparation, read_scenario("wiped-joiner")),
         Check::EarlyErasure => (ErasureAtPreparation, read_scenario("wiped-joiner")),
         Check::DisclosedBlock => (UnrestrictedReads, read_scenario("departed-reader")),
+        Check::MissingKeyLink => (UncheckedLinks, read_scenario("missed-key-change")),
         Check::WrongSeed | Check::DifferentLeaders => {
             (SummedCertificate, generate("offset-seed", 10, 10))
         }

@@ -54,6 +54,8 @@ fn removing_any_boundary_rule_is_caught() {
         ("departed-reader", UnrestrictedReads, "disclosed-block"),
         ("stolen-retired-key", AnyListedKey, "fork"),
         ("stolen-retired-key", ForgottenKeys, "fork"),
+        ("missed-key-change", UncheckedLinks, "missing-key-link"),
+        ("late-handover", BlamedUnknownKeys, "honest-blamed"),
     ] {
         // A wrong seed can elect the right leader by chance.
         let is_caught = |offset| {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use morrow_types::{
-    Channel, Envelope, EpochRecord, EpochStatus, Handover, Inventory, MemberId, Message, Package,
+    Channel, Envelope, EpochRecord, EpochStatus, Handover, Inventory, LogVerifier, MemberId,
+    Message, Package,
 };
 
-use super::group_keys::verify_handover;
 use super::manager::EpochManager;
 use crate::io::{Output, Priority, Sender};
 use crate::outcome::ChangeOutcome;
@@ -186,9 +186,13 @@ impl EpochManager {
             && self.handovers.get(handover.get_epoch()).is_none()
         {
             let verifier = Arc::clone(&self.setup.log_verifier);
+            let has_complete_links = self.setup.rules.has_complete_links;
             self.start_job(Priority::Block, move |worker| {
                 worker.work.certificate_count = handover.earlier_links.len() + 1;
-                let is_valid = verify_handover(&verifier, &handover);
+                // A job changes no state, so a copy learns the keys of the links.
+                let verifier = LogVerifier::clone(&verifier);
+                let is_valid = verifier.add_handover(&handover).is_ok()
+                    && has_complete_links(&verifier, &handover);
                 ChangeOutcome::Handover(is_valid.then_some(handover))
             });
         }

@@ -1,9 +1,9 @@
 //! How a validator learns the group key of each height.
 //!
-//! Its [`LogVerifier`] knows the key of every epoch up to the current one. It takes no block of a
+//! Its `LogVerifier` knows the key of every epoch up to the current one. It takes no block of a
 //! later epoch, so a certificate that fails is forged, and never merely too new.
 
-use morrow_types::{Handover, LogVerifier, Message, View};
+use morrow_types::Handover;
 
 use super::manager::EpochManager;
 use crate::io::{Event, Output};
@@ -34,22 +34,5 @@ impl EpochManager {
             self.outputs
                 .push_back(Output::Event(Event::Diverged { height }));
         }
-    }
-}
-
-/// Verifies `handover` with the keys that its links add. It changes no state, so a job may call it.
-pub(super) fn verify_handover(verifier: &LogVerifier, handover: &Handover) -> bool {
-    let verifier = verifier.clone();
-    verifier.add_handover(handover).is_ok() && verifier.has_complete_links(handover)
-}
-
-/// Returns whether `message`, from a peer in `sender_epoch`, may need the key of an epoch after `epoch`.
-pub(super) fn needs_later_key(message: &Message, sender_epoch: u64, epoch: u64) -> bool {
-    // The handover that ends an epoch has this view, and that epoch's key.
-    let end_view = View::from_epoch(epoch + 1);
-    match message {
-        Message::BlockChunk(chunk) => chunk.certified.header.view > end_view,
-        Message::Certificate(_) => sender_epoch > epoch,
-        _ => false,
     }
 }

@@ -1,7 +1,7 @@
 //! Checks what a handover waits for, when shares are erased, and what departed members can read.
 
 use morrow_core::Machine;
-use morrow_types::{Change, LogHeader, MemberId, View};
+use morrow_types::{Change, Handover, LogHeader, MemberId, View};
 
 use super::World;
 use crate::scenario::Role;
@@ -61,6 +61,19 @@ impl World<'_, '_> {
                 view.get_epoch()
             );
             (self.checkers.violations).add(self.now, Check::WrongSeed, message);
+        }
+    }
+
+    /// Checks that genesis alone verifies a `handover` that an honest `process` stores, and so serves.
+    pub(super) fn check_key_links(&mut self, process: u16, handover: &Handover) {
+        if self.processes[usize::from(process)].role == Role::Honest
+            && let Err(error) = self.keys.create_log_verifier(None).add_handover(handover)
+        {
+            let message = format!(
+                "validator {process} stored a handover into epoch {} that genesis cannot verify: {error}",
+                handover.get_epoch()
+            );
+            (self.checkers.violations).add(self.now, Check::MissingKeyLink, message);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Each rule that a change adds to the ceremony.
 
-use morrow_crypto::{KeySet, Statement, Verifier};
+use morrow_crypto::{KeySet, ShareSigner, SignedShares, Signer, Statement, Verifier};
 use morrow_types::ChangeError;
 
 use super::*;
@@ -178,19 +178,36 @@ fn departing_member_has_no_index_in_the_ceremony() {
 fn ceremony_of_a_change_signs_no_seed() {
     let mut attempt = Epoch::create(4).draft_change(0, 0).start_attempt();
     attempt.run_round(0..4);
-    let next = attempt.finish_attempt().configuration;
-    let keys = KeySet::<Bls>::new(&next.threshold, &next.change.get_identities()).unwrap();
+    let next = attempt.finish_attempt();
+    let Configuration { change, threshold } = &*next.configuration;
+    let keys = KeySet::<Bls>::new(threshold, &change.get_identities()).unwrap();
     let transcript = attempt.message_set.get_decision().unwrap().transcript;
+    let released = Vec::from_iter(
+        (attempt.message_set.messages.values()).filter_map(|message| match &message.body {
+            Body::SeedShare(shares) => Some((message.author.0, (**shares).clone())),
+            _ => None,
+        }),
+    );
+    let count_shares = |released: &[(u16, SignedShares)], statement: &Statement| {
+        (released.iter())
+            .filter(|(index, shares)| keys.verify_shares(*index, statement, shares))
+            .count()
+    };
+    let confirmation = attempt.message_set.roster.get_final_statement(&transcript);
+    assert_eq!(count_shares(&released, &confirmation), 4);
+
     let seed = Statement {
         vote: Genesis::get_initial_seed_message(&transcript),
         seed: None,
     };
-    let verdicts =
-        (attempt.message_set.messages.values()).filter_map(|message| match &message.body {
-            Body::SeedShare(shares) => Some(keys.verify_shares(message.author.0, &seed, shares)),
-            _ => None,
-        });
-    assert_eq!(Vec::from_iter(verdicts), [false; 4]);
+    assert_eq!(count_shares(&released, &seed), 0);
+    // The weakening: each member ends the ceremony as it would end that of genesis.
+    let weakened = (0..4).map(|index| {
+        let (share, identity) = (&next.shares[index], &next.identities[index]);
+        let signer = ShareSigner::<Bls>::new(threshold, index as u16, share, identity);
+        (index as u16, signer.unwrap().sign(&seed))
+    });
+    assert_eq!(count_shares(&Vec::from_iter(weakened), &seed), 4);
 }
 
 #[test]
