@@ -49,7 +49,7 @@ pub struct LoadConfig {
     pub slowest_count: usize,
     /// The start, as the time since the Unix epoch. `None` starts once the network is ready.
     pub start_at: Option<Duration>,
-    /// The Unix time of an id at offset 0. `None` takes the start.
+    /// The Unix time of an id at offset 0. `None` takes the start, and follows block time if that is far ahead.
     pub id_time_ms: Option<u64>,
     /// How long to wait for a quorum of ready validators.
     pub ready_timeout: Duration,
@@ -129,7 +129,12 @@ async fn run_schedule(
     let presign = lead_time.max(config.presign);
     let id_time_ms = config.id_time_ms.unwrap_or(start_unix_ms);
     let signer = Signer::new(*clients[0].get_network(), config.seed, id_time_ms);
-    let (set_block_time, expiry) = (signer.create_block_time_setter(), Arc::new(Notify::new()));
+    let (shift_ids, expiry) = (signer.create_block_time_setter(), Arc::new(Notify::new()));
+    let set_block_time = |block_time_ms, offset| {
+        if config.id_time_ms.is_none() {
+            shift_ids(block_time_ms, offset);
+        }
+    };
     set_block_time(block_time_ms, Duration::ZERO);
     // The ids keep their times, so a later start uses up that much of their lifetime.
     let max_delay_ms = match config.start_at {

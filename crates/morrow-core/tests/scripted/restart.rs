@@ -115,19 +115,30 @@ fn recovery_of_more_than_f_validators_waits_for_the_operator() {
 #[test]
 fn wipe_while_f_validators_abstain_is_reported_as_a_loss_of_more_than_f() {
     let mut cluster = Cluster::start_all(4);
-    cluster.run_for(3500);
+    let transfer = cluster.create_transfer();
+    let ticket = cluster.submit(0, &transfer);
+    cluster.wait_for_receipt(ticket);
     cluster.cut_power(0);
     morrow_storage::VoteLog::mark_lost(cluster.nodes[0].disk.clone()).unwrap();
     cluster.start(0);
     cluster.run_until(|it| matches!(it.get_status(0).voting, VotingState::Abstaining { .. }));
+    let abstention = cluster.get_status(0).voting;
     cluster.cut_power(1);
     cluster.nodes[1].disk.wipe();
+    cluster.sent.clear();
     cluster.start(1);
     cluster.run_for(20_000);
-    let expected = VotingState::Recovering {
+    let recovery = VotingState::Recovering {
         answer_count: 2,
         required_count: 3,
     };
-    assert_eq!(cluster.get_status(1).voting, expected);
-    assert!((0..4).all(|index| cluster.get_status(index).needs_generation));
+    for (index, expected) in [abstention, recovery].into_iter().enumerate() {
+        assert_eq!(cluster.get_status(index).voting, expected);
+        let votes = cluster.list_votes(index);
+        assert!(votes.iter().all(|it| it.get_view().is_none()), "{votes:?}");
+    }
+    for index in 0..4 {
+        assert!(cluster.get_status(index).needs_generation);
+        assert_eq!(cluster.read_log(index), std::slice::from_ref(&transfer));
+    }
 }

@@ -298,6 +298,46 @@ fn flipped_bit_in_the_last_group_before_a_power_cut_loses_no_vote() {
     }
 }
 
+/// Flips each bit of `byte_range` in both copies, and returns the first that hides one of `records`.
+fn find_undetected_flip(
+    bytes: &[u8],
+    byte_range: std::ops::Range<usize>,
+    records: &[LogRecord],
+) -> Option<usize> {
+    (byte_range.start * 8..byte_range.end * 8).find(|bit_index| {
+        let mut damaged = bytes.to_vec();
+        for copy_start in [0, bytes.len() / 2] {
+            damaged[copy_start + bit_index / 8] ^= 1 << (bit_index % 8);
+        }
+        let log = restore_file(&damaged);
+        has_vote_floor(&log) && !log.starts_with(records)
+    })
+}
+
+#[test]
+fn damage_to_both_copies_of_a_vote_is_lost_state() {
+    let (disk, records, _, after) = write_log();
+    // A crash of the process keeps the last watermark, and a power cut keeps the one before it.
+    for (disk, expected) in [
+        (disk.take_snapshot(), &records[..]),
+        (disk.take_durable_snapshot(), &records[..3]),
+    ] {
+        let bytes = read_file(&disk, NAME)[..after.len()].repeat(2);
+        assert_eq!(find_undetected_flip(&bytes, 0..after.len(), expected), None);
+    }
+}
+
+/// A torn write leaves the same bytes, so only a second sync before each vote could detect this.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_damage_to_both_copies_of_the_last_vote_in_a_power_cut_is_lost_state() {
+    let (disk, records, before, after) = write_log();
+    let bytes = read_file(&disk.take_durable_snapshot(), NAME)[..after.len()].repeat(2);
+    assert_eq!(restore_file(&bytes), records);
+    let bit_index = find_undetected_flip(&bytes, before.len()..after.len(), &records);
+    assert_eq!(bit_index, None, "known issue: the vote is forgotten");
+}
+
 #[test]
 fn no_overwritten_range_and_no_truncation_after_a_power_cut_hides_a_vote() {
     let (bytes, records) = write_log_until_power_cut();

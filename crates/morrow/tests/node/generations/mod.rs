@@ -2,6 +2,9 @@
 
 mod procedure;
 
+use std::collections::BTreeSet;
+use std::time::UNIX_EPOCH;
+
 use rustix::process::Signal;
 
 use crate::client_support::parse_json_lines;
@@ -294,8 +297,12 @@ fn network_of_version_1_keeps_its_blocks_and_evidence_in_a_new_generation() {
 #[test]
 fn power_cut_under_load_and_more_than_f_wipes_lose_no_receipt() {
     let mut network = TestNetwork::start(&[]);
-    let line = "bench load --directory . --rate 500 --duration 6 --history history.jsonl";
-    let mut command = network.create_client_command(line);
+    let line = format!(
+        "bench load --directory . --rate 500 --duration 6 --seed 1 --id-time-ms {}",
+        UNIX_EPOCH.elapsed().unwrap().as_millis()
+    );
+    let mut command =
+        network.create_client_command(&format!("{line} --timeout 1 --history history.jsonl"));
     let load = std::thread::spawn(move || command.output().unwrap());
     wait_until("the load has receipts", || {
         network.read_ordered_transfers().len() > 500
@@ -305,21 +312,55 @@ fn power_cut_under_load_and_more_than_f_wipes_lose_no_receipt() {
     network.run_script("rm -r validator-[01]/data");
     network.start_new_generation();
     load.join().unwrap();
-    let history = parse_json_lines(&network.read_file("history.jsonl"));
-    assert!(
-        history
-            .iter()
-            .filter(|it| it["status"] == "acknowledged")
-            .count()
-            > 250
-    );
+    // The generation has stopped the first run. The second fails unless every transfer gets a receipt.
+    network.read_output(&format!("{line} --history repeated.jsonl"));
+    let [earlier, repeated] = ["history.jsonl", "repeated.jsonl"].map(|name| {
+        let results = parse_json_lines(&network.read_file(name)).into_iter();
+        let receipts = results.filter(|it| it["status"] == "acknowledged");
+        BTreeSet::from_iter(
+            receipts.map(|it| (it["id"].to_string(), it["sequence"].as_u64().unwrap())),
+        )
+    });
+    assert!(earlier.len() > 250, "{} receipts", earlier.len());
+    assert!(earlier.is_subset(&repeated));
     network.check_common_log();
     for index in 0..4 {
         let node = network.get_node_flag(index);
-        network.read_output(&format!(
-            "bench check --genesis genesis.json {node} --history history.jsonl"
-        ));
+        for name in ["history.jsonl", "repeated.jsonl"] {
+            network.read_output(&format!(
+                "bench check --genesis genesis.json {node} --history {name}"
+            ));
+        }
     }
+}
+
+#[test]
+fn generation_ends_the_halt_after_a_wipe_while_f_validators_abstain() {
+    // The abstention lasts for a few views, so a long block interval leaves time for the wipe.
+    let mut network = TestNetwork::reserve();
+    network.read_output(&format!(
+        "init --directory . --block-interval-ms 2000 --base-port {}",
+        network.base_port
+    ));
+    network.start_validators(0..4);
+    network.write_receipt("kept.json");
+    network.stop_validator(0, Signal::KILL);
+    let mut command = network.create_validator_command(0);
+    command.arg("--recover");
+    network.spawn(0, command);
+    wait_until("validator 0 abstains", || {
+        (network.get_http(0, "/status.json")).is_some_and(|(_, body)| body.contains("abstaining"))
+    });
+    network.stop_validator(1, Signal::KILL);
+    network.run_script("rm -r validator-1/data");
+    network.spawn_validators(1..2);
+    for index in 0..4 {
+        network.wait_for_unready_reason(index, "start a new generation with `morrow recover`");
+    }
+    network.stop_founders(Signal::TERM);
+    network.start_new_generation();
+    network.check_common_log();
+    assert!(network.is_receipt_valid("kept.json"));
 }
 
 /// Like a snapshot, a hard link keeps the creation time of the vote log.

@@ -129,8 +129,17 @@ fn fork_of_an_old_quorum_does_not_verify_and_stops_the_member_that_followed_it()
     wait_until("member 3 passes the end of epoch 0", || {
         network.get_metric(3, "morrow_durable_height") > height
     });
-    let output = network.run_client("archive export --data-directory validator-3/data --genesis updated.json --output fork.archive");
-    assert_failure(&output, 1, "a later generation or key excludes it");
+    let export = "archive export --data-directory validator-3/data --output fork.archive";
+    let later_range = format!("--from-height {}", height + 1.0);
+    for (range, cause) in [
+        ("--from-height 1", "a later generation or key excludes it"),
+        (&later_range, "certificate"),
+    ] {
+        let output = network.run_client(&format!("{export} --genesis updated.json {range}"));
+        assert_failure(&output, 1, cause);
+    }
+    // Only the handover tells the two sides apart.
+    network.read_output(&format!("{export} --genesis genesis.json {later_range}"));
 
     for id in [2, 4] {
         network.spawn(id, network.create_validator_command(id));
