@@ -22,7 +22,8 @@ Hexadecimal keys must keep working, and only the list of allowed receivers prote
 A check in the parser would be simplest. But then a retry of a paid reference gets 400 once its receiver has left the list or its currency is withdrawn, and the hub takes that as "not paid".
 So the policy applies only to a reference that the current state file shows to be new. A mistyped currency is therefore reported only while the network answers.
 
-An amount of 0 stays valid. It is documented, and moves nothing.
+An amount of 0 first stayed valid, because it moves nothing and the OpenAPI description of release 0.4.0 permits it. But it is the value of an unset field, and it uses up its reference:
+the hub gets a receipt, and the corrected payment then gets a conflict. It is now refused like an unknown currency. `--allow-zero-amount` keeps a program working that sends it on purpose, and the network still orders it.
 
 ## Decimal amounts
 

@@ -25,3 +25,8 @@ If 0.3.0 has already deleted that block's index file, nothing tells the two case
 ## Test
 
 `converted_file_pays_after_a_pruned_transfer_with_an_explicit_id`, and `retention_removes_whole_index_files` for the timestamps.
+
+## A regression
+
+Generations removed the comparison of the cursor's timestamp, and this test was changed to expect the refusal. The same comparison also notices a lost payment in a file that lacks
+its last transfer's timestamp. Both are restored, the second as `undeclared_loss_is_noticed_without_the_timestamp_of_the_last_transfer`.

@@ -42,3 +42,6 @@ last paid with `--id`, because the sender index cannot tell that transfer from a
 
 The restored test of the running gateway failed once the machine was less busy. A rehearsed recovery took only 0.9 to 2.1 s, which is within the 3 s for which a block needs no comparison.
 The test now pauses the gateway for at least that long. A real recovery needs a quorum of admins.
+
+That pause hid a gap, and is removed again. The 3 s counted from the block's arrival on the monotonic clock, which misses the time that a block waits in a socket or a suspended machine.
+A block's age is now the larger of that and its age by the wall clock, and may be at most three block intervals.

@@ -11,11 +11,12 @@ use morrow_types::{Address, Currency, MAX_MEMO_BYTES};
 use crate::decimal::find_iso_currency;
 use crate::{Payment, format_amount};
 
-/// What a key may pay. The default is any amount of a current ISO 4217 currency, to any receiver.
+/// What a key may pay. The default is any amount above 0 of a current ISO 4217 currency, to any receiver.
 #[derive(Debug, Default)]
 pub struct PaymentPolicy {
     receivers: Option<HashSet<PublicKey>>,
     max_amounts: BTreeMap<Currency, u64>,
+    is_zero_amount_allowed: bool,
 }
 
 /// Why a payment is not permitted. Each message continues "reference R".
@@ -38,6 +39,8 @@ pub enum PolicyViolation {
         max_amount: u64,
         currency: Currency,
     },
+    #[error("has the amount 0, which needs --allow-zero-amount")]
+    ZeroAmount,
     #[error("has a memo of {0} bytes, above the limit of {MAX_MEMO_BYTES}")]
     MemoTooLong(usize),
 }
@@ -47,10 +50,12 @@ impl PaymentPolicy {
     pub fn new(
         receivers: Option<HashSet<PublicKey>>,
         max_amounts: BTreeMap<Currency, u64>,
+        is_zero_amount_allowed: bool,
     ) -> Self {
         Self {
             receivers,
             max_amounts,
+            is_zero_amount_allowed,
         }
     }
 
@@ -62,6 +67,10 @@ impl PaymentPolicy {
             currency,
             ..
         } = payment;
+        // 0 is usually an unset field, and would use up the reference of the intended payment.
+        if amount == 0 && !self.is_zero_amount_allowed {
+            return Err(PolicyViolation::ZeroAmount);
+        }
         if payment.memo.len() > MAX_MEMO_BYTES {
             return Err(PolicyViolation::MemoTooLong(payment.memo.len()));
         }

@@ -247,6 +247,45 @@ async fn one_source_of_a_stopped_network_suffices_if_others_report_its_generatio
     assert_follows_log(&mock).await;
 }
 
+#[tokio::test]
+async fn one_reachable_node_of_a_running_network_suffices() {
+    let mut mock = MockNetwork::start(&[Honest, Unavailable, Unavailable, Unavailable]).await;
+    for _ in 0..5 {
+        mock.log
+            .lock()
+            .unwrap()
+            .append_block(get_unix_ms() - 3_600_000, &[]);
+    }
+    mock.log.lock().unwrap().start_generation(Height(1));
+    for _ in 0..2 {
+        mock.log
+            .lock()
+            .unwrap()
+            .append_block(get_unix_ms() - 3_600_000, &[]);
+    }
+    mock.install_genesis();
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    let append_new_blocks = async {
+        loop {
+            mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let check_blocks = async {
+        for index in 0..5 {
+            let block = follower.next_block().await.unwrap().unwrap();
+            assert_eq!(
+                *block.get_certified(),
+                mock.log.lock().unwrap().blocks[index].certified
+            );
+        }
+    };
+    tokio::select! {
+        () = check_blocks => {}
+        () = append_new_blocks => {}
+    }
+}
+
 /// The two hostile members are f of the seven current ones, and f + 1 of the withdrawn epoch.
 #[tokio::test]
 async fn abandoned_handover_confirms_no_expiry() {

@@ -54,21 +54,48 @@ async fn compare_with_log(
         return Ok(Ok(()));
     }
     // A sender summary names only a height, which another payment of the key may have after a rollback.
-    if let Some(height) = transfer_height
-        && anchors.last_transfer_ms > 0
-    {
-        let comparison = client.check_block_timestamp(height, anchors.last_transfer_ms);
-        if comparison.await? == SenderHistory::Contradicted {
-            state_file.report_lost_blocks().await?;
+    let transfer_timestamp = match transfer_height.filter(|_| anchors.last_transfer_ms > 0) {
+        Some(height) => {
+            client
+                .check_block_timestamp(height, anchors.last_transfer_ms)
+                .await?
         }
+        None => SenderHistory::Unavailable,
+    };
+    if transfer_timestamp == SenderHistory::Contradicted {
+        state_file.report_lost_blocks().await?;
     }
+    let compare_cursor_timestamp = async {
+        match timestamp_height.filter(|it| *it >= read_height) {
+            Some(height) => {
+                client
+                    .check_block_timestamp(height, cursor.timestamp_ms)
+                    .await
+            }
+            None => Ok(SenderHistory::Unavailable),
+        }
+    };
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
     let history =
         client.check_sender_history(state_file.get_sender(), transfer_height, idle_heights);
+    let error = UnconfirmedCursor(next_height.minus(1));
     match history.await? {
-        SenderHistory::Confirmed => Ok(Ok(())),
         SenderHistory::Contradicted => state_file.report_lost_blocks().await.map(Ok),
-        SenderHistory::Unavailable => Ok(Err(UnconfirmedCursor(next_height.minus(1)))),
+        SenderHistory::Confirmed => {
+            // Without the transfer's timestamp, a loss of the cursor's block may include the transfer.
+            if transfer_height.is_some() && transfer_timestamp == SenderHistory::Unavailable {
+                ensure!(
+                    compare_cursor_timestamp.await? != SenderHistory::Contradicted,
+                    error
+                );
+            }
+            Ok(Ok(()))
+        }
+        // A converted state file lacks the key's transfers with explicit ids.
+        SenderHistory::Unavailable => {
+            let is_confirmed = compare_cursor_timestamp.await? == SenderHistory::Confirmed;
+            Ok(is_confirmed.then_some(()).ok_or(error))
+        }
     }
 }
 

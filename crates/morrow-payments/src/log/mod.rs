@@ -15,7 +15,7 @@ use anyhow::{Result, anyhow, bail};
 use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
-use morrow_client::{Client, SubmitterConfig};
+use morrow_client::{Client, SubmitterConfig, get_unix_ms};
 use morrow_types::{Height, LogHeader, Network};
 pub use pruning::find_first_height;
 use quorum_read::QuorumReader;
@@ -29,6 +29,8 @@ use crate::{StateFile, Timestamp};
 pub const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
 /// A network cannot be restored from backups between two reads that are this close in time.
 const MAX_UNCHECKED_GAP: Duration = Duration::from_secs(3);
+/// A block that has had no successor for this many intervals may be the last of its generation.
+const MAX_UNCHECKED_INTERVALS: u32 = 3;
 /// For how long a comparison that has timed out fails other recorded payments.
 const FAILED_COMPARISON_LIFETIME: Duration = Duration::from_secs(7);
 /// For how long the result of one comparison serves other recorded payments.
@@ -151,7 +153,9 @@ impl LogReader {
     pub async fn check_recorded_payments(&self) -> Result<()> {
         self.client.get_stop_cause().map_or(Ok(()), Err)?;
         let head = self.follower.get().and_then(|(it, _)| it.borrow().head);
-        if head.is_some_and(|it| it.is_new && it.received_at.elapsed() < MAX_UNCHECKED_GAP) {
+        let interval = Duration::from_millis(self.client.get_parameters().block_interval_ms);
+        let max_age = MAX_UNCHECKED_GAP.min(MAX_UNCHECKED_INTERVALS * interval);
+        if head.is_some_and(|it| it.is_new && it.get_age() < max_age) {
             return Ok(());
         }
         let mut comparison = self.comparison.lock().await;
@@ -261,6 +265,15 @@ impl LogReader {
                 }
             }
         }
+    }
+}
+
+impl Head {
+    /// The monotonic clock misses the time that a block has waited in a socket or a suspended
+    /// machine, and the wall clock can be behind, so the larger age counts.
+    fn get_age(&self) -> Duration {
+        let age_ms = get_unix_ms().saturating_sub(self.header.timestamp_ms);
+        Duration::from_millis(age_ms).max(self.received_at.elapsed())
     }
 }
 

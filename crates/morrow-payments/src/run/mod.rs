@@ -75,6 +75,11 @@ impl<'a> PaymentRun<'a> {
             // The future is large, and most keys do not need it.
             Box::pin(self.check_predecessors(started_at)).await?;
         }
+        self.send_open_orders(started_at).await?;
+        self.update_pending_conflicts().await
+    }
+
+    async fn send_open_orders(&mut self, started_at: Instant) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             if !self.wait_for_slot(started_at).await? {
                 return Ok(());
@@ -84,6 +89,29 @@ impl<'a> PaymentRun<'a> {
         }
         self.decide_orders(Pass::Offline).await?;
         self.finish_open_orders(UnknownResult::TooManyAttempts(MAX_ATTEMPT_COUNT));
+        Ok(())
+    }
+
+    /// Decides each conflict with an attempt again, because this run may have paid that attempt since.
+    async fn update_pending_conflicts(&mut self) -> Result<()> {
+        if !self.has_sent {
+            return Ok(());
+        }
+        let is_pending = |status: &mut PaymentStatus| {
+            matches!(
+                status,
+                PaymentStatus::Refused(Refusal::PendingWithOtherContents(_))
+            )
+        };
+        let conflicts: Vec<_> = (self.statuses.iter_mut().enumerate())
+            .filter_map(|(index, status)| Some((index, status.take_if(is_pending)?)))
+            .collect();
+        if !conflicts.is_empty() {
+            self.decide_orders(Pass::Offline).await?;
+        }
+        for (index, status) in conflicts {
+            self.statuses[index].get_or_insert(status);
+        }
         Ok(())
     }
 

@@ -530,6 +530,25 @@ fn unindexed_directory_on_a_full_volume_is_pruned() {
     }
 }
 
+/// Release 0.4.0 wrote the index, but no reserve.
+#[test]
+fn indexed_directory_without_a_free_byte_or_a_reserve_is_pruned() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_options(None)).unwrap();
+    write_indexed_blocks(&mut opened, &mut chain, 400);
+    drop(opened);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    check_pruning(&disk, &mut chain);
+}
+
+#[test]
+fn unindexed_directory_without_a_reserve_is_pruned_once_one_percent_is_freed() {
+    let (disk, mut chain) = write_unindexed_history(100, false);
+    assert!(open_disk(&disk, create_validator_options()).is_err());
+    disk.set_capacity(Some(disk.get_used_bytes() * 100 / 99));
+    check_pruning(&disk, &mut chain);
+}
+
 #[test]
 fn unindexed_directory_without_a_free_inode_is_pruned() {
     let (disk, mut chain) = write_unindexed_history(50, true);

@@ -22,6 +22,9 @@ pub struct PolicyArguments {
     /// other is then refused [default: any amount of an ISO 4217 currency]
     #[arg(long, value_name = "CURRENCY=AMOUNT")]
     max_amount: Vec<CurrencyAmount>,
+    /// Pay an amount of 0, which moves nothing but uses up its reference
+    #[arg(long)]
+    allow_zero_amount: bool,
 }
 
 impl PolicyArguments {
@@ -38,7 +41,11 @@ impl PolicyArguments {
             }
         }
         let receivers = self.allowed_receivers.as_deref().map(read_receivers);
-        Ok(PaymentPolicy::new(receivers.transpose()?, max_amounts))
+        Ok(PaymentPolicy::new(
+            receivers.transpose()?,
+            max_amounts,
+            self.allow_zero_amount,
+        ))
     }
 }
 

@@ -18,6 +18,9 @@ use crate::output::{UsageError, print_json, print_line};
 const ROTATION_HEADING: &str = "Replacing a key";
 /// A cutover cannot be undone, so this limit must exclude a mistyped year.
 const MAX_CUTOVER_DELAY_DAYS: u64 = 90;
+/// An earlier cutover is a mistyped year or zone. It would apply at once, before other copies of the
+/// old key know of it.
+const MAX_CUTOVER_AGE_MINUTES: u64 = 10;
 
 /// Create an account's Ed25519 key and print its address
 ///
@@ -97,6 +100,13 @@ impl Arguments {
         if let Some(cutover) = self.cutover.filter(|cutover| *cutover > latest) {
             bail!(UsageError(format!(
                 "--cutover {cutover} is more than {MAX_CUTOVER_DELAY_DAYS} days from now; nothing was changed. Pass a time up to {latest}"
+            )));
+        }
+        let now = Timestamp(get_unix_ms());
+        let earliest = Timestamp(now.0.saturating_sub(MAX_CUTOVER_AGE_MINUTES * 60_000));
+        if let Some(cutover) = self.cutover.filter(|cutover| *cutover < earliest) {
+            bail!(UsageError(format!(
+                "--cutover {cutover} has passed; nothing was changed. To replace the key at once, pass {now}"
             )));
         }
         Ok(())

@@ -266,6 +266,11 @@ fn rerun_after_an_outage_replaces_expired_ids() {
         account.get_slot_end_ms(&network),
     );
     assert!(unknown_rows.len() == 50 && unknown_rows.iter().all(|row| row["status"] == "unknown"));
+    // A file that was withheld would have no id to replace.
+    assert!(
+        unknown_rows.iter().all(|row| row["id"].is_string()),
+        "{output:?}"
+    );
 
     network.stop_validator(0, Signal::KILL);
     network.start_validators(1..4);

@@ -35,13 +35,32 @@ fn conflict_with_a_payment_has_its_receipt_and_the_differing_fields() {
     account.assert_paid(&network, [1]);
 }
 
-/// Both payments are decided in one transaction, before the first is sent.
 #[test]
-fn conflict_with_an_attempt_is_pending() {
+fn conflict_within_a_batch_has_the_receipt_of_the_first_payment() {
     let network = TestNetwork::start(&[]);
     let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
     let batch = format_batch([1, 2]).replace("r2", "r1");
-    let conflict = &gateway.client.request_json("POST /v1/batches", &batch).1["results"][1];
+    let results = &gateway.client.request_json("POST /v1/batches", &batch).1["results"];
+    assert_eq!(get_amount(&results[0]["receipt"]), 1);
+    assert_eq!(results[1]["reference_status"], "paid");
+    assert_eq!(results[1]["original"]["receipt"], results[0]["receipt"]);
+    assert_eq!(results[1]["differing_fields"], json!(["amount"]));
+}
+
+/// Blocks are 5 s apart, so the attempt stays unpaid while the second request is decided.
+#[test]
+fn conflict_with_an_attempt_is_pending() {
+    let mut network = TestNetwork::reserve();
+    network.read_output(&format!(
+        "init --directory . --block-interval-ms 5000 --base-port {}",
+        network.base_port
+    ));
+    network.start_validators(0..4);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    gateway.client.pay_until_acknowledged(3..=3);
+    let _attempt = gateway.client.start_request(PAYMENT, &format_payment(1));
+    gateway.client.wait_for_lookup("r1", 202);
+    let conflict = gateway.client.pay_reference("r1", 2).1;
     assert_eq!(conflict["reference_status"], "pending");
     assert_eq!(conflict["differing_fields"], json!(["amount"]));
 }

@@ -3,12 +3,19 @@
 use morrow_payments::Timestamp;
 
 use super::*;
-use crate::payments::{CREATED, SHORT_LIFETIME, wait_for_time};
+use crate::payments::{SHORT_LIFETIME, wait_for_time};
 use crate::support::assert_failure;
 
 /// The cutover is the earliest possible one.
 fn format_rotation(old_name: &str) -> String {
-    format!("--genesis genesis.json --predecessor {old_name}.key --cutover {CREATED}")
+    format_rotation_at(
+        old_name,
+        morrow_payments::Timestamp(morrow_client::get_unix_ms()),
+    )
+}
+
+fn format_rotation_at(old_name: &str, cutover: impl std::fmt::Display) -> String {
+    format!("--genesis genesis.json --predecessor {old_name}.key --cutover {cutover}")
 }
 
 /// Returns a key that has read the log, and whose slot ends in 8 to 12 s.
@@ -137,7 +144,7 @@ fn successor_is_unique_and_needs_the_cutover_in_both_key_files() {
     network.run_json(&old.format_single("r1", 1));
 
     let tomorrow = Timestamp(morrow_client::get_unix_ms() + 86_400_000).to_string();
-    let flags = format_rotation("old").replace(CREATED, &tomorrow);
+    let flags = format_rotation_at("old", &tomorrow);
     let new = Account::generate_with_flags(&network, "new", &flags);
     let format_single = |reference, amount| {
         old.format_single(reference, amount)

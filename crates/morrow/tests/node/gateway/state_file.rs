@@ -231,13 +231,10 @@ fn gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
     let mut gateway = GatewayProcess::start(&network, &account, "");
     gateway.client.pay_until_acknowledged(1..=1);
     send_signal(gateway.child.id(), Signal::STOP);
-    let paused_at = std::time::Instant::now();
     restore_backups(&mut network);
     for index in 0..4 {
         network.stop_validator(index, Signal::KILL);
     }
-    // A gateway relies on a block for 3 s, and a rehearsed recovery can take less.
-    std::thread::sleep(std::time::Duration::from_secs(3).saturating_sub(paused_at.elapsed()));
     send_signal(gateway.child.id(), Signal::CONT);
     assert_eq!(gateway.client.look_up("r1").0, 503);
     network.start_validators(0..4);

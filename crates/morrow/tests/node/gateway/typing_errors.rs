@@ -206,3 +206,32 @@ fn amount_above_2_to_the_53_is_a_string_in_every_output() {
     let command = format!("verify {fixtures}/large-amount.json --genesis {fixtures}/genesis.json");
     assert_eq!(network.run_json(&command)[0]["amount"], expected);
 }
+
+#[test]
+fn zero_amount_needs_a_flag_and_leaves_its_reference_unused() {
+    const FLAG: &str = " --allow-zero-amount";
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    gateway
+        .client
+        .assert_error(PAYMENT, &format_payment(0), 400, FLAG);
+    let id = morrow_types::TransferId::new(morrow_client::get_unix_ms(), &[1; 10]);
+    let single = account.format_single("r0", 0);
+    for command in [
+        single.replace("--reference r0", &format!("--id {id}")),
+        single,
+        account.write_rows(&network, [1, 0]),
+    ] {
+        assert_failure(&network.run_client(&command), 1, FLAG);
+    }
+    assert_eq!(gateway.client.pay_reference("r0", 2).0, 200);
+    network.run_json(&(account.format_single("a", 0) + FLAG));
+    drop(gateway);
+    let paid = GatewayProcess::start(&network, &account, FLAG)
+        .client
+        .pay_reference("b", 0);
+    let gateway = GatewayProcess::start(&network, &account, "");
+    assert_eq!(gateway.client.pay_reference("b", 0), (200, paid.1));
+    account.assert_paid(&network, [0, 0, 2]);
+}

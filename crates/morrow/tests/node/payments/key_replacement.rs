@@ -28,7 +28,7 @@ fn replace_key_flag(command: &str, old: &Account, new_name: &str) -> String {
 fn id_that_was_paid_before_a_rotation_is_not_paid_by_the_successor() {
     let network = TestNetwork::start(&[]);
     // The last case rotates twice, and requests the second cutover before the first.
-    let cases: [&[i64]; 3] = [&[0], &[-86_400_000], &[86_400_000, 0]];
+    let cases: [&[i64]; 3] = [&[0], &[-540_000], &[86_400_000, 0]];
     for (index, delays_ms) in cases.into_iter().enumerate() {
         let mut accounts = (0..).map(|it| Account::generate(&network, &format!("{index}-{it}")));
         let old = (accounts
@@ -56,7 +56,7 @@ fn id_that_was_paid_before_a_rotation_is_not_paid_by_the_successor() {
 }
 
 #[test]
-fn cutover_over_90_days_ahead_is_refused_and_changes_no_file() {
+fn cutover_in_the_past_or_over_90_days_ahead_is_refused_and_changes_no_file() {
     let network = TestNetwork::initialize(&[]);
     let old = Account::generate(&network, "old");
     let read_files = || ["old.key", "old.key.state"].map(|name| network.read_file(name));
@@ -65,9 +65,14 @@ fn cutover_over_90_days_ahead_is_refused_and_changes_no_file() {
         format!("keygen --output new.key {flags}")
     };
     let expected = read_files();
-    for delay_days in [45 * 365, 91] {
+    for (delay_days, message) in [
+        (45 * 365, "more than 90 days from now"),
+        (91, "more than 90 days from now"),
+        (-1, "has passed"),
+        (-365, "has passed"),
+    ] {
         let output = network.run_client(&format_command(delay_days));
-        assert_failure(&output, 2, "more than 90 days from now");
+        assert_failure(&output, 2, message);
         assert!(read_files() == expected);
     }
     network.read_output(&format_command(90));

@@ -66,15 +66,32 @@ fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
     for index in 2..4 {
         network.stop_validator(index, Signal::TERM);
     }
-    let spawn = |flags| {
-        let mut command = network.create_client_command(&format!("{command} {flags}"));
+    let spawn_client = |line: &str| {
+        let mut command = network.create_client_command(line);
         command.stdout(Stdio::null()).spawn().unwrap()
     };
-    let mut first = spawn("");
+    let wait_for_attempts = |index| {
+        crate::support::wait_until(&format!("validator {index} has all attempts"), || {
+            network.get_metric(index, "morrow_pending_transfers") >= 20.0
+        });
+    };
+    let mut clients = vec![spawn_client(&format!(
+        "{command} {}",
+        network.get_node_flag(0)
+    ))];
+    wait_for_attempts(0);
     wait_for_time(slot_end_ms);
-    let mut second = spawn("--state copy --validator 1");
+    // A file waits for a current log, so only single payments are sent during the outage.
+    let flags = format!(" --state copy {}", network.get_node_flag(1));
+    let singles = (1..=20).map(|amount| account.format_single(&format!("r{amount}"), amount));
+    clients.extend(singles.map(|line| spawn_client(&(line + &flags))));
+    wait_for_attempts(1);
+    clients.extend(
+        ["", " --state copy --validator 1"].map(|flags| spawn_client(&(command.clone() + flags))),
+    );
     network.start_validators(2..4);
-    assert!(first.wait().unwrap().success() & second.wait().unwrap().success());
+    let statuses: Vec<_> = clients.iter_mut().map(|it| it.wait().unwrap()).collect();
+    assert!(statuses.iter().all(|it| it.success()), "{statuses:?}");
     account.assert_paid(&network, 1..=20);
 }
 

@@ -420,10 +420,10 @@ fn lost_blocks_are_noticed_after_their_heights_are_pruned() {
 
 /// Repeats a payment that an undeclared rollback has lost, once its height is pruned. The surviving
 /// log is written first, and has another payment of the key below the state file's cursor. The last
-/// `wiped_count` validators are wiped in turn before the repeat.
+/// argument runs once the blocks are pruned.
 fn repeat_payment_after_undeclared_loss(
     has_same_height: bool,
-    wiped_count: usize,
+    remove_timestamps: impl FnOnce(&mut TestNetwork, &Account),
 ) -> std::process::Output {
     let mut network = TestNetwork::initialize(&SHORT_LIFETIME);
     network.run_script("mkdir other; cp -a validator-? other");
@@ -453,28 +453,39 @@ fn repeat_payment_after_undeclared_loss(
     swap_logs(&mut network);
     network.read_blocks(0, pruned_height);
     prune_blocks(&mut network, VALIDATOR_COUNT, pruned_height);
-    for index in VALIDATOR_COUNT - wiped_count..VALIDATOR_COUNT {
-        restart_with_empty_disk(&mut network, index);
-        network.wait_until_safe_to_stop(index);
-    }
+    remove_timestamps(&mut network, &account);
     network.run_client(&lost_command)
 }
 
 #[test]
 fn undeclared_loss_is_noticed_after_its_height_is_pruned() {
-    let output = repeat_payment_after_undeclared_loss(false, 0);
+    let output = repeat_payment_after_undeclared_loss(false, |_, _| ());
     assert_failure(&output, 1, "has replaced blocks");
 }
 
 #[test]
 fn undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height() {
-    let output = repeat_payment_after_undeclared_loss(true, 0);
+    let output = repeat_payment_after_undeclared_loss(true, |_, _| ());
     assert_failure(&output, 1, "has replaced blocks");
+}
+
+/// Like a converted file, this one has the timestamp of its cursor, but not that of its last transfer.
+#[test]
+fn undeclared_loss_is_noticed_without_the_timestamp_of_the_last_transfer() {
+    let output = repeat_payment_after_undeclared_loss(true, |_, account| {
+        set_anchors(&account.state_path, 1..2, 0);
+    });
+    assert_failure(&output, 1, "cannot confirm");
 }
 
 #[test]
 fn undeclared_loss_is_noticed_after_validators_are_wiped() {
-    let output = repeat_payment_after_undeclared_loss(true, 3);
+    let output = repeat_payment_after_undeclared_loss(true, |network, _| {
+        for index in 1..VALIDATOR_COUNT {
+            restart_with_empty_disk(network, index);
+            network.wait_until_safe_to_stop(index);
+        }
+    });
     assert_failure(&output, 1, "has replaced blocks");
 }
 
@@ -491,9 +502,6 @@ fn converted_file_pays_after_a_pruned_transfer_with_an_explicit_id() {
     let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
     network.read_blocks(0, height);
     prune_blocks(&mut network, VALIDATOR_COUNT, height);
-    let flag = account.format_skip_flag(&network);
-    assert_failure(&network.run_client(&line), 1, &flag);
-    network.run_json(&account.format_command("reconcile", &flag));
     network.run_json(&line);
 }
 
