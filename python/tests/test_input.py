@@ -78,7 +78,7 @@ def test_generated_id_carries_its_time() -> None:
         ([], "empty"),
         ([Node(0, "http://localhost:1"), Node(0, "http://localhost:2")], "more than once"),
         ([Node(0, "http://localhost:1"), Node(1, "HTTP://LOCALHOST:1/")], "more than once"),
-        ([Node(512, "http://localhost:1")], r"\[512\] are not from 0 to 511"),
+        ([Node(1280, "http://localhost:1")], r"\[1280\] are not from 0 to 1279"),
         ([Node(0, "localhost:1")], "HOST:PORT"),
         ([Node(0, "http://localhost:port")], "invalid URL"),
         ([Node(0, "https://localhost:1")], "TLS credentials"),

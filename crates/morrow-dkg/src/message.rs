@@ -17,10 +17,10 @@ use crate::key_exchange::Disclosure;
 use crate::transcript::Transcript;
 use crate::{Roster, version_1};
 
-/// The limit on one file. A dealing for 300 members has 370 KiB.
-pub const MAX_MESSAGE_BYTES: usize = 512 * 1024;
+/// The limit on one file. A dealing has about 1.25 KiB for each member.
+pub const MAX_MESSAGE_BYTES: usize = 1024 * 1024;
 /// The limit on the entries of one review or reveal, which keeps it below [`MAX_MESSAGE_BYTES`].
-pub const MAX_ENTRY_COUNT: usize = 512;
+pub const MAX_ENTRY_COUNT: usize = morrow_types::MAX_VALIDATORS;
 
 const MAGIC: [u8; 10] = *b"morrow-dkg";
 

@@ -21,7 +21,7 @@ fn invalid_files_get_an_error_that_names_the_cause() {
     let cases = [
         (
             "validators = 3".to_owned(),
-            "validators is 3, expected 4 to 300",
+            "validators is 3, expected 4 to 640",
         ),
         ("validator = 4".to_owned(), "unknown field `validator`"),
         (

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 /// The smallest network that tolerates one fault.
 pub const MIN_VALIDATORS: usize = 4;
 /// The largest supported network.
-pub const MAX_VALIDATORS: usize = 300;
+pub const MAX_VALIDATORS: usize = 640;
 /// The limit on the members that a network ever has, departed ones included.
-pub const MAX_MEMBER_IDS: usize = 512;
+pub const MAX_MEMBER_IDS: usize = 2 * MAX_VALIDATORS;
 
 macro_rules! define_number {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {

@@ -149,7 +149,7 @@ fn bad_usage_exits_with_2_and_names_the_cause() {
             "guard_committee_size is 0",
         ),
         ("report --scenario honest --compare", "needs --weaken"),
-        ("sweep --validators 4,301", "validators is 301"),
+        ("sweep --validators 4,641", "validators is 641"),
     ] {
         let error = String::from_utf8(run_sim(Path::new("."), arguments, 2).stderr).unwrap();
         assert!(error.contains(expected), "{arguments}: {error}");

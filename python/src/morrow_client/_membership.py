@@ -12,7 +12,7 @@ from .errors import ProofError, StoppedError
 from .header import Header
 from .network import Network
 
-MAX_MEMBER_IDS = 512
+MAX_MEMBER_IDS = 1280
 
 
 class Membership:

@@ -19,7 +19,7 @@ from .errors import FormatError
 from .trust import TrustRow, TrustTable, read_rows
 
 _EPOCH = 0
-_VALIDATOR_COUNT_RANGE = (4, 300)
+_VALIDATOR_COUNT_RANGE = (4, 640)
 _DATA_BUDGET_RANGE = (1_000_000, 10_000_000_000)
 _LANE_WEIGHT_RANGE = (1, 100)
 # In encoding order.

@@ -11,8 +11,8 @@ use morrow_types::{MemberId, Network, Subject, ValidatorIndex, ValidatorSet, Vie
 
 use crate::keys::{EpochSecrets, Keys};
 
-/// How many invalid votes each generation remembers. A view at n = 300 needs at most 90,000.
-const GENERATION_SIZE: usize = 100_000;
+/// How many invalid votes each generation remembers. A view at n = 640 needs at most 410,000.
+const GENERATION_SIZE: usize = 420_000;
 /// A validator that sends invalid shares in this many stable views must be blamed.
 const PERSISTENT_VIEW_COUNT: u32 = 5;
 

@@ -22,7 +22,7 @@ const DEFAULT_BASE_PORT: u16 = 7000;
 /// The flags that describe a new network.
 #[derive(Default, clap::Args)]
 pub struct NetworkArguments {
-    /// The number of validators, from 4 to 300 [default: 4]
+    /// The number of validators, from 4 to 640 [default: 4]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(MIN_VALIDATORS as i64..=MAX_VALIDATORS as i64))]
     pub validators: Option<u16>,
     /// The network directory
