@@ -1,4 +1,4 @@
-# A generation does not restore a sender index with f holders (open)
+# A generation did not restore a sender index with f holders
 
 **Found by** a model that tested generations on four real validators.
 
@@ -7,12 +7,15 @@ A key that had last read block 6 got "fewer than f + 1 members confirm the list 
 
 **Cause.** Nothing certifies the sender index, so both a fetching validator and a client need f + 1 answers. A generation keeps certified blocks from one holder, but says nothing about the index.
 
-**What was tried.** The bug was reproduced in that run, and in the test below. No fix was attempted. Two options were considered:
+**Options.**
 
 | Option | Assessment |
 |---|---|
 | Accept one holder's index after a generation | Unsafe: a hostile holder omits a key, which then [pays twice](wipes-refuse-keys.md). |
-| The generation names a digest of the index, which operators approve | It needs a new field in the signed document, and the approvers still depend on that holder. |
+| The generation names trusted holders, from which validators fetch | The trust would never end, and a holder could give each member other answers. |
+| The generation names the digests of exported copies, and `install` stores their union | Chosen. One true copy suffices, and the quorum that installs has f + 1 honest holders, so the ordinary fetch serves everyone else. |
 
-**Test.** Morrow `known_issue_generation_restores_a_sender_index_with_f_holders`. It deletes only the index files of three validators, and checks the payer, not `/safez`.
-With two holders instead of one, the key paid.
+With at most f holders, all can be hostile, and no protocol can tell. So each approver must name every digest, and a proposal with another list is refused.
+
+**Tests.** `generation_restores_a_sender_index_with_f_holders`: an idle key pays, and a key that paid in pruned blocks and lost its state file does not pay again.
+`sender_index_is_installed_only_with_its_confirmed_digest` covers the commands.

@@ -1,8 +1,12 @@
-# A repeated proposal keeps a wrong time
+# A repeated proposal kept a wrong time
 
-**This is open.** `recover propose` keeps an earlier proposal that has one approval and differs only in its time, because members may have installed it.
-If the proposer's clock was wrong, its own approval suffices for that. The others refuse the time and advise a check of the clocks, but the corrected proposer gets the same id again.
+`recover propose` keeps an earlier proposal that has one approval and differs only in its time, because members may have installed it.
+If the proposer's clock was wrong, its own approval sufficed for that. The others refused the time, but the corrected proposer got the same id again. A model found this by reading.
 
-A model found this by reading, and `known_issue_repeated_propose_replaces_a_wrong_time` shows it with an error of one hour. Deleting `generation.json` ends it, and the test checks that too.
+| Option | Result |
+|---|---|
+| Replace every proposal with less than a quorum of approvals | Wrong: the proposer's copy of the channel can lack some. |
+| Replace it whenever the two times differ by over the clock tolerance | Wrong: approvals can take hours. |
+| Replace it if its time is ahead of the proposer's clock, or precedes the reports of f + 1 members | Chosen. Members refuse such a time. A new time that itself precedes those reports replaces nothing. |
 
-No fix was tried. Replacing every proposal with less than a quorum of approvals would be wrong, because the proposer's copy of the channel can lack some.
+`repeated_propose_replaces_a_wrong_time` tests an error of one hour in each direction. A proposer whose clock is wrong does not replace a correct proposal.

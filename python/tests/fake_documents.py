@@ -71,8 +71,8 @@ def start_generation(log: FakeLog, kept_height: int, signers: Sequence[int] = (0
     parts = [
         struct.pack("<I32s32s?", 1, log.network.id, log.network.trust.generation, True),
         *encode_last_block(log),
-        # No segments, no reports and no handover.
-        struct.pack("<Q9x", log.start_ms),
+        # No segments, sender indexes, reports or handover.
+        struct.pack("<Q13x", log.start_ms),
         configuration,
     ]
     generation_id = hash_value("morrow/v1/generation", document := b"".join(parts))

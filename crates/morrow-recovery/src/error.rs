@@ -70,4 +70,8 @@ pub enum RecoveryError {
     UnknownConfiguration,
     #[error("the generation's kept_segments do not match this validator's blocks")]
     WrongSegments,
+    #[error("the generation installs the sender index {0}, which nothing certifies")]
+    UnconfirmedSenderIndex(Digest),
+    #[error("the generation does not list the sender index {0}")]
+    UnlistedSenderIndex(Digest),
 }

@@ -23,6 +23,6 @@ mod voted_height;
 
 pub use entry::enter_generation;
 pub use error::RecoveryError;
-pub use proposal::{ProposalOptions, propose_generation};
+pub use proposal::{ProposalOptions, is_repeated_proposal, propose_generation};
 pub use report::Report;
 pub use validator::{Consent, StoppedValidator};

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use morrow_crypto::GroupKey;
+use morrow_crypto::{Digest, GroupKey};
 use morrow_types::{
     Change, Configuration, GENERATION_FORMAT_VERSION, Generation, Genesis, Handover, Height,
-    KeptSegment, LogHeader, LogVerifier,
+    KeptSegment, LogHeader, LogVerifier, MemberReport, get_fault_count,
 };
 
 use crate::validator::MAX_SKIPPED_EPOCHS;
@@ -20,6 +20,8 @@ pub struct ProposalOptions {
     pub kept_height: Option<Height>,
     /// Replaces the members, keys and parameters of the kept block, if it has another group key.
     pub configuration: Option<Arc<Configuration>>,
+    /// See [`Generation::sender_indexes`].
+    pub sender_indexes: Vec<Digest>,
 }
 
 /// Returns the generation that follows the latest one of `genesis`, and starts at `now_ms`.
@@ -69,6 +71,7 @@ pub fn propose_generation(
         kept: kept.and_then(|it| it.last_block.clone()),
         min_timestamp_ms: last_timestamp_ms + 1,
         kept_segments: kept.map_or(Vec::new(), |it| choose_segments(&reports, it)),
+        sender_indexes: options.sender_indexes.clone(),
         reports: Vec::from_iter(
             summaries.filter(|it| configuration.change.find_index(it.member).is_some()),
         ),
@@ -87,6 +90,30 @@ pub fn propose_generation(
     }
     generation.verify_succession(genesis, verifier)?;
     Ok(generation)
+}
+
+/// Returns whether `proposal` differs from `earlier` only in its time, and does not correct that.
+///
+/// Members refuse a time that is ahead of their clocks or precedes their reports. So nobody has
+/// installed a proposal with such a time, even if the proposer's channel lacks approvals.
+pub fn is_repeated_proposal(
+    genesis: &Genesis,
+    earlier: &Generation,
+    proposal: &Generation,
+) -> bool {
+    let tolerance_ms = genesis.to_network().get_clock_tolerance_ms();
+    let fault_count = get_fault_count(proposal.configuration.change.members.len());
+    let precedes_reports = |time_ms: u64| {
+        let is_later = |it: &&MemberReport| it.prepared_ms.saturating_sub(tolerance_ms) > time_ms;
+        proposal.reports.iter().filter(is_later).count() > fault_count
+    };
+    let (earlier_ms, proposed_ms) = (earlier.min_timestamp_ms, proposal.min_timestamp_ms);
+    let is_wrong = earlier_ms > proposed_ms + tolerance_ms || precedes_reports(earlier_ms);
+    let repeated = Generation {
+        min_timestamp_ms: earlier_ms,
+        ..proposal.clone()
+    };
+    repeated == *earlier && (!is_wrong || precedes_reports(proposed_ms))
 }
 
 /// Timestamps rise with the height, and also order the ends of a forked log.

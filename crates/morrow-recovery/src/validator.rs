@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_storage::{Disk, Opened, Options, UnopenedDirectory};
+use morrow_storage::{BlockReader, Disk, Opened, Options, UnopenedDirectory};
 use morrow_types::{
     Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis, Height,
     LogHeader, LogRecord, LogVerifier, MemberId, MemberReport, Network,
@@ -30,6 +30,8 @@ pub struct Consent<'a> {
     pub allows_missing_blocks: bool,
     /// The operator approves other `kept_segments` than those of the member's report.
     pub allows_other_segments: bool,
+    /// The digests that the operator has confirmed with the holders of the sender index.
+    pub sender_indexes: &'a [Digest],
 }
 
 /// The open data directory of a validator that is not running.
@@ -137,6 +139,7 @@ impl<'a> StoppedValidator<'a> {
         self.check_time(generation, end.prepared_ms, now_ms)?;
         self.check_consent(generation, consent)?;
         self.check_configuration(generation, consent)?;
+        check_sender_indexes(&generation.sender_indexes, consent.sender_indexes)?;
         // Unless the operator abandons them, the validator has no votes above the new limit.
         let kept_height = generation.get_kept_height();
         end.max_height = kept_height.max(self.get_voted_height());
@@ -210,6 +213,11 @@ impl<'a> StoppedValidator<'a> {
             Err(RecoveryError::LaterBlocks { .. } | RecoveryError::OtherBlock { .. }) => Ok(()),
             result => result,
         }
+    }
+
+    /// Returns the reader of the stored blocks.
+    pub fn get_reader(&self) -> &BlockReader {
+        &self.storage.reader
     }
 
     fn get_voted_height(&self) -> Height {
@@ -329,4 +337,13 @@ impl<'a> StoppedValidator<'a> {
         self.end = Some(end);
         Ok(())
     }
+}
+
+/// A proposer must neither add a false copy nor omit the true one.
+fn check_sender_indexes(listed: &[Digest], confirmed: &[Digest]) -> Result<(), RecoveryError> {
+    if let Some(digest) = listed.iter().find(|it| !confirmed.contains(it)) {
+        return Err(RecoveryError::UnconfirmedSenderIndex(*digest));
+    }
+    let unlisted = confirmed.iter().find(|it| !listed.contains(it));
+    unlisted.map_or(Ok(()), |it| Err(RecoveryError::UnlistedSenderIndex(*it)))
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use morrow_core::{EpochKeys, Keyring};
+use morrow_core::{EpochKeys, Keyring, PeerTable};
 use morrow_crypto::Dealing;
 use morrow_types::{Configuration, Handover, Height, MemberId, TrustTable};
 
@@ -141,8 +141,16 @@ impl Ceremonies {
             .max()
     }
 
+    /// Returns whether the node of `member`, whose peers are `table`, admits a connection with `peer`.
+    pub fn admits_peer(&self, table: &PeerTable, member: MemberId, peer: MemberId) -> bool {
+        let change = &table.configuration.change;
+        change.find_index(peer).is_some()
+            || table.non_member_peers.iter().any(|(id, _)| *id == peer)
+            || self.has_later_peer(member, change.epoch, peer)
+    }
+
     /// Returns whether `member` holds a share of a configuration after `epoch` that lists `peer`.
-    pub fn has_later_peer(&self, member: MemberId, epoch: u64, peer: MemberId) -> bool {
+    fn has_later_peer(&self, member: MemberId, epoch: u64, peer: MemberId) -> bool {
         self.lock().iter().any(|ceremony| {
             let change = &ceremony.secrets.configuration.change;
             change.epoch > epoch && ceremony.is_held_by(member) && change.find_index(peer).is_some()

@@ -16,6 +16,7 @@ mod ceremonies;
 mod check;
 mod html;
 mod keys;
+mod packages;
 mod preemption;
 mod random;
 mod recovery;
@@ -41,8 +42,8 @@ mod workload;
 pub use html::{render_comparison_html, render_html};
 pub use morrow_core::Timing;
 pub use recovery::{
-    Disaster, DiskFate, HostileStrategy, RecoveryCheck, RecoveryReport, RecoveryScenario,
-    RecoveryViolation, RecoveryWeakening, run_recovery,
+    ChangeKind, Disaster, DiskFate, HostileStrategy, RecoveryCheck, RecoveryReport,
+    RecoveryScenario, RecoveryViolation, RecoveryWeakening, run_recovery,
 };
 pub use replay::{Difference, TraceError, read_trace_scenario, replay_trace, write_trace};
 pub use report::{

@@ -1,5 +1,6 @@
 //! Disasters, and the generations that follow them.
 
+use morrow_adversary::Behavior;
 use morrow_sim::{
     HostileStrategy, RecoveryReport, RecoveryScenario, RecoveryWeakening, run_recovery,
 };
@@ -9,6 +10,8 @@ fn run_seed(seed: u64, validators: usize, weaken: Option<RecoveryWeakening>) -> 
     run_recovery(RecoveryScenario {
         seed,
         validators,
+        has_changes: false,
+        behavior: None,
         weaken,
         uses_min_quorum: false,
     })
@@ -37,6 +40,8 @@ fn network_recovers_from_every_disaster() {
 fn network_with_the_smallest_quorum_recovers() {
     for seed in 0..20 {
         let report = run_recovery(RecoveryScenario {
+            has_changes: false,
+            behavior: None,
             seed,
             validators: 6,
             weaken: None,
@@ -64,4 +69,37 @@ fn seed_determines_the_trace() {
     let [first, repeated, other] = [1, 1, 2].map(|seed| run_seed(seed, 4, None).trace_hash);
     assert_eq!(first, repeated);
     assert_ne!(first, other);
+}
+
+fn run_with_changes(seed: u64, validators: usize, behavior: Option<Behavior>) -> RecoveryReport {
+    let report = run_recovery(RecoveryScenario {
+        seed,
+        validators,
+        uses_min_quorum: false,
+        has_changes: true,
+        behavior,
+        weaken: None,
+    });
+    assert!(
+        report.violations.is_empty() && report.generation_count == 2,
+        "{report:?}"
+    );
+    report
+}
+
+#[test]
+fn network_recovers_from_disasters_during_changes() {
+    for (validators, seed_count) in [(4, 120), (7, 20)] {
+        let reports = (0..seed_count).map(|seed| run_with_changes(seed, validators, None));
+        assert!(reports.map(|it| it.replaced_key_count).sum::<usize>() > 0);
+    }
+}
+
+#[test]
+fn network_recovers_under_every_behavior() {
+    let reports = (0..)
+        .zip(Behavior::ALL)
+        .map(|(seed, it)| run_with_changes(seed, 4, Some(*it)));
+    let active_count = reports.filter(|it| it.hostile_action_count > 0).count();
+    assert!(2 * active_count > Behavior::ALL.len(), "{active_count}");
 }

@@ -63,5 +63,7 @@ pub use options::{Options, SpaceLevel};
 pub use reader::BlockReader;
 pub use recovery::ReplayReport;
 pub use scrub::ScrubCursor;
-pub use sender_index::{FetchedRun, Listing, ListingQuery, SenderIndexer, SenderScrubCursor};
+pub use sender_index::{
+    FetchedRun, Listing, ListingQuery, SenderIndexCopy, SenderIndexer, SenderScrubCursor,
+};
 pub use vote_log::VoteLog;

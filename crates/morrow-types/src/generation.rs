@@ -54,6 +54,8 @@ pub struct Generation {
     pub min_timestamp_ms: u64,
     /// If the kept log lists recoveries of release 0.4.0, the bounds that exclude their abandoned blocks.
     pub kept_segments: Vec<KeptSegment>,
+    /// The digests of the copies of the sender index that members install, if too few of them have it.
+    pub sender_indexes: Vec<Digest>,
     /// From at least a quorum, by ascending member id. Their nonces make the id unique.
     pub reports: Vec<MemberReport>,
     /// The handover into the epoch of `kept`, unless that is epoch 0.

@@ -124,6 +124,7 @@ def decode_generation(data: bytes) -> Generation:
         reader.read_list(8)
     min_timestamp_ms = reader.read_integer(8)
     reader.read_list(_KEPT_SEGMENT_BYTES)
+    reader.read_list(32)
     reader.read_list(_MEMBER_REPORT_BYTES)
     handover = _read_handover(reader) if reader.read_integer(1) else None
     _read_configuration(reader)

@@ -3,6 +3,7 @@
 //! ```text
 //! report-MEMBER.json                  from `prepare`
 //! report-MEMBER-*.sig                 from `prepare`, by content and identity key
+//! sender-index-DIGEST.bin             from `export-index`
 //! generation.json                     from `propose`
 //! admin-generation-approval-*.sig     from `approve`, by member and generation id
 //! ```
@@ -13,7 +14,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::{Digest, PublicKey, SignedMessage, SigningKey, hash_parts, verify_signature};
-use morrow_recovery::{ProposalOptions, Report, propose_generation};
+use morrow_recovery::{ProposalOptions, Report, is_repeated_proposal, propose_generation};
+use morrow_storage::SenderIndexCopy;
 use morrow_types::{
     EpochMember, Generation, Genesis, LogVerifier, MAX_MEMBER_IDS, MAX_TEXT_FILE_BYTES, MemberId,
     MemberReport, SignedGeneration, encode,
@@ -26,6 +28,8 @@ use crate::files::{format_json, read_untrusted_file, replace_file, strip_byte_or
 use crate::reconfigure::SignatureSet;
 
 const GENERATION_FILE_NAME: &str = "generation.json";
+/// The limit on sender summaries takes 2 GiB, and the timestamps of 25 years at one block a second 6 GiB.
+const MAX_SENDER_INDEX_BYTES: usize = 8 << 30;
 
 /// The files of one recovery.
 pub struct RecoveryChannel(PathBuf);
@@ -36,6 +40,10 @@ pub(super) fn read_unix_ms() -> Result<u64> {
 
 fn format_report_name(member: MemberId) -> String {
     format!("report-{member}.json")
+}
+
+fn format_index_name(digest: Digest) -> String {
+    format!("sender-index-{digest}.bin")
 }
 
 /// Returns the message that `key` signs for `report` in generation `parent`, and that signature's file name.
@@ -52,7 +60,7 @@ impl RecoveryChannel {
     }
 
     /// Builds the next generation of `genesis` from the reports. It replaces an earlier proposal,
-    /// unless a quorum has approved that, or it has an approval and differs only in its time.
+    /// unless a quorum has approved that, or it has an approval and [`is_repeated_proposal`] holds.
     pub fn propose_generation(
         &self,
         genesis: &Genesis,
@@ -61,17 +69,14 @@ impl RecoveryChannel {
     ) -> Result<Generation> {
         let (reports, now_ms) = (self.read_reports(), read_unix_ms()?);
         let generation = propose_generation(genesis, verifier, &reports, options, now_ms)?;
+        self.read_sender_indexes(&generation)?;
         if let Ok(earlier) = self.read_generation()
             && earlier.parent == generation.parent
         {
             let approvals = self.get_approvals(&earlier);
             let approval_count = approvals.read_signatures().0.len();
-            let repeated = Generation {
-                min_timestamp_ms: earlier.min_timestamp_ms,
-                ..generation.clone()
-            };
-            if approval_count > 0 && repeated == earlier {
-                return Ok(repeated);
+            if approval_count > 0 && is_repeated_proposal(genesis, &earlier, &generation) {
+                return Ok(earlier.clone());
             }
             ensure!(
                 approval_count < approvals.get_quorum(),
@@ -125,6 +130,44 @@ impl RecoveryChannel {
         SignatureSet::for_generation(&self.0, generation)
     }
 
+    /// `parent` is the generation that ends.
+    pub(super) fn write_sender_index(
+        &self,
+        parent: Digest,
+        copy: &SenderIndexCopy,
+    ) -> Result<Digest> {
+        let bytes = encode(&(parent, copy));
+        let digest = hash_parts(&[&bytes]);
+        self.write_bytes(&format_index_name(digest), &bytes)?;
+        Ok(digest)
+    }
+
+    pub(super) fn read_sender_indexes(
+        &self,
+        generation: &Generation,
+    ) -> Result<Vec<SenderIndexCopy>> {
+        let decode = |bytes: Vec<u8>, digest| {
+            ensure!(
+                hash_parts(&[&bytes]) == digest,
+                "its contents have another digest"
+            );
+            let (parent, copy): (Digest, _) = borsh::from_slice(&bytes)?;
+            ensure!(
+                parent == generation.parent,
+                "it is from generation {parent}, expected {}",
+                generation.parent
+            );
+            Ok(copy)
+        };
+        let read_copy = |digest: &Digest| {
+            let path = self.0.join(format_index_name(*digest));
+            read_untrusted_file(&path, MAX_SENDER_INDEX_BYTES)
+                .and_then(|bytes| decode(bytes, *digest))
+                .with_context(|| format!("cannot read {}", path.display()))
+        };
+        generation.sender_indexes.iter().map(read_copy).collect()
+    }
+
     pub(super) fn write_report(&self, report: &Report) -> Result<()> {
         self.write_file(&format_report_name(report.summary.member), report)
     }
@@ -162,8 +205,12 @@ impl RecoveryChannel {
     }
 
     fn write_file(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.write_bytes(name, format_json(value)?.as_bytes())
+    }
+
+    fn write_bytes(&self, name: &str, bytes: &[u8]) -> Result<()> {
         fs::create_dir_all(&self.0)
             .with_context(|| format!("cannot create {}", self.0.display()))?;
-        replace_file(&self.0, name, format_json(value)?.as_bytes())
+        replace_file(&self.0, name, bytes)
     }
 }

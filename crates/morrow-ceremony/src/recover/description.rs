@@ -64,6 +64,9 @@ pub(super) fn describe_generation(
         members
             .map(|member| describe_member(generation, member, |report| is_signed(member, report))),
     );
+    lines.extend(
+        (generation.sender_indexes.iter()).map(|it| format!("INSTALLS the sender index: {it}")),
+    );
     lines.push(format!("Id: {}", generation.compute_id()));
     lines.join("\n")
 }
@@ -90,7 +93,8 @@ pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
         Some(RecoveryError::WrongSegments) => {
             "they decide which old receipts verify. If members have pruned different blocks, compare them with those in the report of a member that you trust, and pass --allow-other-segments".into()
         }
-        Some(RecoveryError::OtherBlock { .. }) => {
+        Some(RecoveryError::UnconfirmedSenderIndex(digest)) => format!("a key that every listed copy omits can pay twice. Confirm the digest with the member that exported it, and pass --sender-index {digest}"),
+Some(RecoveryError::OtherBlock { .. }) => {
             "move the data directory aside, keep it as evidence, and continue with an empty one".into()
         }
         _ => return error,

@@ -1,5 +1,6 @@
 //! The steps that need a member's keys and its data directory.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,10 +19,11 @@ use crate::reconfigure::{AdminSigner, KeyStore, SigningOutcome};
 /// What an admin approves beyond the default rules. See [`Consent`].
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
-pub struct ApprovalOverrides {
+pub struct ApprovalOverrides<'a> {
     pub abandoned_height: Option<Height>,
     pub allows_missing_blocks: bool,
     pub allows_other_segments: bool,
+    pub sender_indexes: &'a [Digest],
 }
 
 /// A member whose validator is stopped. It holds the lock of the data directory.
@@ -86,6 +88,29 @@ impl RecoveringMember {
         Ok(report.summary)
     }
 
+    /// Returns the heights for which the member has neither a block nor the sender index.
+    pub fn list_sender_index_gaps(&self) -> Result<Vec<Range<u64>>> {
+        Ok(self
+            .open_validator()?
+            .get_reader()
+            .list_sender_index_gaps()?)
+    }
+
+    /// Copies the member's sender index to `channel`, and returns that file's digest and heights.
+    pub fn export_sender_index(&self, channel: &RecoveryChannel) -> Result<(Digest, Range<u64>)> {
+        let copy = self.open_validator()?.get_reader().export_sender_index()?;
+        ensure!(
+            !copy.get_heights().is_empty(),
+            "member {} has no sender index",
+            self.id
+        );
+        let parent = self.store.genesis.to_network().generation;
+        Ok((
+            channel.write_sender_index(parent, &copy)?,
+            copy.get_heights(),
+        ))
+    }
+
     /// Fails if the time of `generation` needs a confirmation that the operator has not given.
     pub fn check_time_confirmation(&self, generation: &Generation) -> Result<()> {
         let network = self.store.genesis.to_network();
@@ -107,6 +132,7 @@ impl RecoveringMember {
             retention_ms: self.store.config.get_retention_ms(),
             allows_missing_blocks: overrides.allows_missing_blocks,
             allows_other_segments: overrides.allows_other_segments,
+            sender_indexes: overrides.sender_indexes,
         };
         ensure!(
             consent.share_configuration.is_some(),
@@ -132,18 +158,19 @@ impl RecoveringMember {
             abandoned_height,
             ..Consent::default()
         };
+        let copies = channel.read_sender_indexes(generation)?;
         StoppedValidator::accept_generation(disk(), &genesis, &verifier, self.id, consent)?;
         self.guard.renew_id();
         // Another user may own the file, and have installed the generation there.
         if genesis != store.genesis {
             replace_genesis_file(&store.config.genesis, &genesis)?;
         }
-        Ok(enter_generation(
-            disk(),
-            &genesis,
-            &verifier,
-            self.id.to_address(),
-        )?)
+        let abandoned = enter_generation(disk(), &genesis, &verifier, self.id.to_address())?;
+        if !copies.is_empty() {
+            let validator = StoppedValidator::open(disk(), &genesis, &verifier, self.id)?;
+            validator.get_reader().import_sender_index(&copies)?;
+        }
+        Ok(abandoned)
     }
 
     fn open_validator(&self) -> Result<StoppedValidator<'_>> {

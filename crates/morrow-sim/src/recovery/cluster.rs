@@ -1,23 +1,25 @@
 //! Runs the validators under virtual time, with clients that retry and hostile members that replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use morrow_core::{Input, Machine, MemberInput, MemberOutput, Now, Output, Sender, Ticket};
-use morrow_crypto::{KeySet, Model};
+use morrow_crypto::Model;
 use morrow_storage::{BlockReader, MemoryDisk};
 use morrow_types::{
-    Envelope, Genesis, Height, MemberId, Message, Parameters, Subject, Transfer, TransferFields,
-    TransferId, encode, get_quorum_range,
+    Configuration, Envelope, Height, MemberId, Message, Subject, Transfer, TransferFields,
+    TransferId, encode, get_default_quorum,
 };
 use xxhash_rust::xxh3::Xxh3;
 
 use super::RecoveryScenario;
 use super::history::History;
 use super::process::Node;
-use crate::random::{create_stream, derive_seed};
+use super::setup::Setup;
+use crate::random::create_stream;
 use crate::time::{MILLISECOND, to_unix_ms};
 
 const STEP_MS: u64 = 5;
@@ -28,8 +30,14 @@ pub(super) struct Cluster {
     pub scenario: RecoveryScenario,
     pub random: Rng,
     pub nodes: Vec<Node>,
-    /// The members from this index on are hostile.
-    pub honest_count: usize,
+    pub setup: Setup,
+    /// The latest one that the operators have approved, whether or not its epoch has begun.
+    pub configuration: Arc<Configuration>,
+    /// Those of `configuration`, or of the current proposal. They are a quorum.
+    pub honest_members: Vec<usize>,
+    pub hostile_members: Range<usize>,
+    /// Everyone who is or was an honest member. A backup can bring a removed one back.
+    pub participants: BTreeSet<usize>,
     pub history: History,
     pub trace: Xxh3,
     pub interrupted_step_count: u64,
@@ -45,7 +53,6 @@ pub(super) struct Cluster {
     /// What hostile members have received, in any generation.
     recorded: Vec<Message>,
     transfers: Vec<Transfer>,
-    verifier: KeySet<Model>,
 }
 
 /// Returns the height of the block that `message` holds or helps to certify.
@@ -64,38 +71,31 @@ fn get_block_height(message: &Message) -> Option<Height> {
 
 impl Cluster {
     pub fn new(scenario: RecoveryScenario) -> Self {
-        let (count, seed) = (scenario.validators, derive_seed(scenario.seed, "keys", 0));
-        let parameters = Parameters {
-            block_interval_ms: 200,
-            delay_bound_ms: 50,
-            ..Parameters::default()
-        };
-        let (min_quorum, default_quorum) = get_quorum_range(count).into_inner();
-        let quorum = if scenario.uses_min_quorum {
-            min_quorum
-        } else {
-            default_quorum
-        };
-        let (genesis, keys) = Genesis::deal::<Model>(count, quorum, parameters, seed);
-        let (network, keys) = (genesis.to_network(), Arc::new(keys));
+        let setup = Setup::new(&scenario);
+        let (genesis, network) = (setup.create_genesis(), setup.keys.network);
+        let count = setup.keys.identities.len();
+        let honest_count = get_default_quorum(scenario.validators);
         let create_node = |member: MemberId| {
-            let disk = MemoryDisk::new();
-            morrow_storage::initialize(disk.clone(), &network, member.to_address())
-                .expect("the disk is empty");
-            Node {
+            let node = Node {
                 member,
                 genesis: genesis.clone(),
-                keys: keys.clone(),
-                disk,
+                is_attacking: (honest_count..network.validator_count).contains(&member.as_usize()),
+                disk: MemoryDisk::new(),
                 backups: Vec::new(),
                 process: None,
-            }
+            };
+            node.initialize_disk();
+            node
         };
         Self {
             scenario,
             random: create_stream(scenario.seed, "recovery"),
             nodes: (0..count as u16).map(MemberId).map(create_node).collect(),
-            honest_count: default_quorum,
+            configuration: setup.keys.genesis.clone(),
+            setup,
+            honest_members: Vec::from_iter(0..honest_count),
+            hostile_members: honest_count..network.validator_count,
+            participants: BTreeSet::from_iter(0..honest_count),
             history: History::new(&network),
             trace: Xxh3::new(),
             interrupted_step_count: 0,
@@ -106,8 +106,6 @@ impl Cluster {
             in_flight: BTreeMap::new(),
             recorded: Vec::new(),
             transfers: Vec::new(),
-            verifier: KeySet::new(&genesis.threshold, &genesis.get_identities())
-                .expect("dealt keys are valid"),
         }
     }
 
@@ -131,12 +129,17 @@ impl Cluster {
     pub fn start_node(&mut self, index: usize) {
         if self.nodes[index].process.is_none() {
             let (seed, now) = (self.draw_bytes(), self.read_clocks());
-            self.nodes[index].start_process(seed, now, self.scenario.weaken);
+            self.nodes[index].start_process(&self.setup, seed, now, self.scenario.weaken);
         }
     }
 
     pub fn start_all(&mut self) {
-        (0..self.nodes.len()).for_each(|index| self.start_node(index));
+        (self
+            .participants
+            .clone()
+            .into_iter()
+            .chain(self.hostile_members.clone()))
+        .for_each(|index| self.start_node(index));
     }
 
     pub fn cut_power(&mut self, index: usize) {
@@ -166,7 +169,7 @@ impl Cluster {
         self.sides.fill(false);
         (0..timeout_ms / STEP_MS).any(|_| {
             self.run_step();
-            self.nodes[..self.honest_count].iter().all(has_height)
+            (self.honest_members.iter()).all(|index| has_height(&self.nodes[*index]))
         })
     }
 
@@ -180,7 +183,7 @@ impl Cluster {
             let node = &self.nodes[from];
             let from = Sender {
                 member: node.member,
-                identity: node.genesis.validators[from].identity,
+                identity: self.setup.keys.identities[from].public_key(),
             };
             self.handle_input(to, Input::Message { from, message });
         }
@@ -233,17 +236,15 @@ impl Cluster {
 
     /// A member that does not cooperate can open connections in any generation and epoch.
     fn replay_message(&mut self) {
-        let to = self.random.usize(..self.honest_count);
+        let from = self.hostile_members.start;
+        let to = self.honest_members[self.random.usize(..self.honest_members.len())];
         if self.released_height.is_some()
             && let Some(generation) = self.nodes[to].genesis.get_latest_generation()
-            && self.nodes[self.honest_count]
-                .genesis
-                .get_latest_generation()
-                != Some(generation)
+            && self.nodes[from].genesis.get_latest_generation() != Some(generation)
             && let Some(message) = self.random.choice(&self.recorded).cloned()
         {
             let envelope = Envelope::new(generation.configuration.change.epoch, message);
-            self.schedule_delivery(self.honest_count, to, envelope);
+            self.schedule_delivery(from, to, envelope);
         }
     }
 
@@ -262,15 +263,17 @@ impl Cluster {
     }
 
     fn apply_output(&mut self, index: usize, output: MemberOutput) {
-        let (peers, node) = (
-            (0..self.nodes.len()).filter(|it| *it != index),
-            &mut self.nodes[index],
-        );
+        let node = &mut self.nodes[index];
         let process = node
             .process
             .as_mut()
             .expect("only a running process has outputs");
-        if index < self.honest_count {
+        let table = process.peers.clone();
+        let peers = (table.iter())
+            .flat_map(|it| it.configuration.change.iter_member_ids())
+            .map(|id| id.as_usize())
+            .filter(|it| *it != index);
+        if !self.hostile_members.contains(&index) {
             (self.history).observe_output(node.member, node.genesis.generations.len(), &output);
         }
         match output {
@@ -303,13 +306,19 @@ impl Cluster {
                     Envelope::from_stored_chunk(height, chunk, held_height, reader.get_height());
                 self.send_message(index, to.as_usize(), &answer);
             }
-            Output::Job(job) => self.handle_input(index, Input::JobDone(job.run(&self.verifier))),
+            Output::Job(job) => {
+                self.handle_input(index, Input::JobDone(job.run(&*self.setup.keys.verifier)))
+            }
+            Output::Peers(table) => process.peers = Some(table),
             _ => {}
         }
     }
 
     pub fn send_message(&mut self, from: usize, to: usize, envelope: &Envelope) {
-        let (height, is_to_honest) = (get_block_height(&envelope.message), to < self.honest_count);
+        let (height, is_to_honest) = (
+            get_block_height(&envelope.message),
+            !self.hostile_members.contains(&to),
+        );
         // The handshake names the generation.
         let [own_side, other_side] = [from, to].map(|index| {
             (
@@ -317,10 +326,11 @@ impl Cluster {
                 self.nodes[index].genesis.generations.len(),
             )
         });
-        let is_withheld = from >= self.honest_count
+        let is_withheld = self.hostile_members.contains(&from)
             && (self.released_height).is_some_and(|released| height.is_none_or(|it| it > released));
         let is_hidden = self.hides_certificates && is_to_honest && height.is_some();
-        if own_side == other_side && !is_withheld && !is_hidden {
+        let is_admitted = self.admits_peer(from, to) && self.admits_peer(to, from);
+        if own_side == other_side && is_admitted && !is_withheld && !is_hidden {
             if !is_to_honest
                 && (height.is_some() || matches!(envelope.message, Message::Certificate(_)))
             {
@@ -330,7 +340,13 @@ impl Cluster {
         }
     }
 
-    fn schedule_delivery(&mut self, from: usize, to: usize, envelope: Envelope) {
+    fn admits_peer(&self, index: usize, peer: usize) -> bool {
+        let (node, peer) = (&self.nodes[index], self.nodes[peer].member);
+        let table = node.process.as_ref().and_then(|it| it.peers.as_ref());
+        table.is_none_or(|table| self.setup.ceremonies.admits_peer(table, node.member, peer))
+    }
+
+    pub fn schedule_delivery(&mut self, from: usize, to: usize, envelope: Envelope) {
         let arrival_ms = self.time_ms + self.random.u64(1..=MAX_DELAY_MS);
         (self.in_flight).insert((arrival_ms, self.random.u64(..)), (from, to, envelope));
     }

@@ -44,6 +44,7 @@ pub struct RecoveryViolation {
 pub(super) struct History {
     pub violations: Vec<RecoveryViolation>,
     pub abandoned_block_count: u64,
+    pub replaced_key_count: usize,
     network: Network,
     /// By generation and height.
     blocks: BTreeMap<(usize, Height), CertifiedHeader>,
@@ -51,8 +52,8 @@ pub(super) struct History {
     stored_voters: BTreeMap<(usize, Height, Digest), BTreeSet<MemberId>>,
     /// By member and generation: the highest view with a vote, now and before the last loss.
     voted_views: BTreeMap<(MemberId, usize), (View, View)>,
-    /// By generation.
-    first_leaders: BTreeMap<usize, MemberId>,
+    /// By generation and epoch.
+    first_leaders: BTreeMap<(usize, u64), MemberId>,
 }
 
 impl History {
@@ -60,6 +61,7 @@ impl History {
         Self {
             violations: Vec::new(),
             abandoned_block_count: 0,
+            replaced_key_count: 0,
             network: *network,
             blocks: BTreeMap::new(),
             stored_voters: BTreeMap::new(),
@@ -104,7 +106,8 @@ impl History {
                 self.add_violation(RecoveryCheck::Fork, message);
             }
             Output::Event(Event::EnteredView { view, leader, .. }) if view.get_offset() == 1 => {
-                self.first_leaders.insert(generation, *leader);
+                self.first_leaders
+                    .insert((generation, view.get_epoch()), *leader);
             }
             _ => {}
         }
@@ -137,6 +140,10 @@ impl History {
         is_lossless: bool,
     ) {
         let first_height = generation.get_kept_height().plus(1);
+        let table = verifier.get_table();
+        let [kept_key, next_key] =
+            [first_height.minus(1), first_height].map(|it| table.get_row(it).group_key);
+        self.replaced_key_count += usize::from(kept_key != next_key);
         let blocks = self
             .blocks
             .range((parent, first_height)..(parent + 1, Height(0)));
@@ -174,6 +181,7 @@ impl History {
         reader: &BlockReader,
         verifier: &LogVerifier,
     ) {
+        let change = &document.configuration.change;
         let (mut previous, mut keys) = (self.network.id, BTreeSet::new());
         for height in (1..=reader.get_height().0).map(Height) {
             let chunk = reader.read_chunk(height, 0).ok().flatten().filter(|it| {
@@ -196,12 +204,12 @@ impl History {
                 );
             }
             if height == document.get_kept_height().plus(1)
-                && let Some(leader) = self.first_leaders.get(&generation)
+                && let Some(leader) = self.first_leaders.get(&(generation, change.epoch))
                 && elect_committee(
                     &chunk.certified.certificate,
                     self.network.validator_count,
                     1,
-                ) != [leader.to_address()]
+                ) != Vec::from_iter(change.find_index(*leader))
             {
                 self.add_violation(
                     RecoveryCheck::ChosenLeader,

@@ -5,18 +5,23 @@
 //! message delays, partitions and power cuts.
 //!
 //! - `plan` draws the disaster and the hostile members' strategy from the seed.
+//! - `changes` replaces members and keys before a disaster.
 //! - `cluster` runs the validators, and `history` checks everything that they send and store.
 //! - `operators` follows `docs/recovery.md`.
 
+mod changes;
 mod cluster;
 mod history;
 mod operators;
 mod plan;
 mod process;
+mod setup;
 mod weakening;
 
+use morrow_adversary::Behavior;
 use serde::Serialize;
 
+pub use self::changes::ChangeKind;
 use self::cluster::Cluster;
 pub use self::history::{RecoveryCheck, RecoveryViolation};
 pub use self::plan::{Disaster, DiskFate, HostileStrategy};
@@ -32,6 +37,10 @@ pub struct RecoveryScenario {
     pub seed: u64,
     /// The last f of them are hostile.
     pub validators: usize,
+    /// Whether a change of members, keys or parameters is submitted before each disaster.
+    pub has_changes: bool,
+    /// What the hostile members' validators do, except while they cooperate in a recovery.
+    pub behavior: Option<Behavior>,
     /// The rule that the run replaces with a naive one.
     pub weaken: Option<RecoveryWeakening>,
     /// Whether the group key has the smallest safe quorum, and not n - f.
@@ -49,6 +58,10 @@ pub struct RecoveryReport {
     pub disasters: Vec<Disaster>,
     pub generation_count: usize,
     pub abandoned_block_count: u64,
+    /// The generations whose key is not that of their kept block.
+    pub replaced_key_count: usize,
+    /// The actions of `behavior`.
+    pub hostile_action_count: u64,
     /// The operators' steps that a power cut has interrupted.
     pub interrupted_step_count: u64,
     pub violations: Vec<RecoveryViolation>,
@@ -59,7 +72,7 @@ pub fn run_recovery(scenario: RecoveryScenario) -> RecoveryReport {
     let (mut cluster, mut disasters) = (Cluster::new(scenario), Vec::new());
     cluster.start_all();
     while disasters.len() < DISASTER_COUNT && cluster.history.violations.is_empty() {
-        let disaster = Disaster::draw(&mut cluster.random, cluster.honest_count);
+        let disaster = Disaster::draw(&mut cluster.random, &scenario, cluster.honest_members.len());
         cluster.cause_disaster(&disaster);
         if cluster.history.violations.is_empty() {
             cluster.recover_network(&disaster);
@@ -71,6 +84,8 @@ pub fn run_recovery(scenario: RecoveryScenario) -> RecoveryReport {
         trace_hash: format!("{:032x}", cluster.trace.digest128()),
         disasters,
         generation_count: cluster.nodes[0].genesis.generations.len(),
+        replaced_key_count: cluster.history.replaced_key_count,
+        hostile_action_count: cluster.setup.count_hostile_actions(),
         abandoned_block_count: cluster.history.abandoned_block_count,
         interrupted_step_count: cluster.interrupted_step_count,
         violations: cluster.history.violations,

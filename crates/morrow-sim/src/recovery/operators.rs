@@ -28,12 +28,9 @@ impl Cluster {
     /// Starts the next generation, and checks it.
     pub(super) fn recover_network(&mut self, disaster: &Disaster) {
         let is_cooperative = disaster.strategy == HostileStrategy::Cooperate;
-        let member_count = if is_cooperative {
-            self.nodes.len()
-        } else {
-            self.honest_count
-        };
-        let Some(signed) = self.agree_on_generation(member_count, disaster.strategy) else {
+        let hostile_members = self.hostile_members.clone().filter(|_| is_cooperative);
+        let members = Vec::from_iter(self.participants.iter().copied().chain(hostile_members));
+        let Some(signed) = self.agree_on_generation(&members, disaster.strategy) else {
             let message = format!("no generation is approved after {MAX_ROUND_COUNT} rounds");
             return self.history.add_violation(RecoveryCheck::Stall, message);
         };
@@ -49,34 +46,45 @@ impl Cluster {
             return;
         }
 
-        let prepared_disk = self.nodes[0].disk.take_snapshot();
-        (0..member_count).for_each(|index| self.install_generation(index, &genesis));
+        self.add_generation_keys(&document.configuration);
+        let prepared_disk = self.nodes[self.honest_members[0]].disk.take_snapshot();
+        for index in 0..self.nodes.len() {
+            if members.contains(&index) {
+                self.install_generation(index, &genesis);
+            } else if !self.hostile_members.contains(&index) {
+                self.nodes[index].genesis = genesis.clone();
+            }
+        }
         let mut height = document.get_kept_height().plus(3);
         if is_cooperative && self.wait_for_height(height, START_TIMEOUT_MS) {
             self.repeat_installation(&prepared_disk, &genesis);
         }
         // The second wait includes the hostile members, which only replace their genesis files.
         for _ in 0..2 {
-            height = height.max(self.open_reader(1).get_height()).plus(10);
+            height = height
+                .max(self.open_reader(self.honest_members[1]).get_height())
+                .plus(10);
             if !self.wait_for_height(height, START_TIMEOUT_MS) {
                 let message = format!("generation {number} does not reach height {height}");
                 return self.history.add_violation(RecoveryCheck::Stall, message);
             }
-            for index in (member_count..self.nodes.len()).filter(|_| !is_cooperative) {
+            let needs_restart = !is_cooperative || self.scenario.behavior.is_some();
+            for index in self.hostile_members.clone().filter(|_| needs_restart) {
                 self.cut_power(index);
+                self.nodes[index].is_attacking = true;
                 self.nodes[index].genesis = genesis.clone();
             }
             self.released_height = None;
             self.start_all();
         }
-        for index in 0..self.honest_count {
+        for index in self.honest_members.clone() {
             let reader = self.open_reader(index);
             self.history
                 .check_log(number, &document, &reader, &verifier);
         }
     }
 
-    /// Member 0 returns to a backup that holds its nonce, and no peer remembers its later votes.
+    /// An honest member returns to a backup that holds its nonce, and no peer remembers its later votes.
     fn repeat_installation(
         &mut self,
         prepared_disk: &morrow_storage::MemoryDisk,
@@ -84,32 +92,34 @@ impl Cluster {
     ) {
         self.run_up_to(400);
         self.cut_all();
-        let node = &self.nodes[0];
+        let index = self.honest_members[0];
+        let node = &self.nodes[index];
         node.disk.roll_back(prepared_disk);
         VoteLog::mark_lost(node.disk.clone()).expect("the disk has no fault");
         self.history
             .observe_loss(node.member, genesis.generations.len());
-        self.install_generation(0, genesis);
+        self.install_generation(index, genesis);
         self.start_all();
     }
 
     fn agree_on_generation(
         &mut self,
-        member_count: usize,
+        members: &[usize],
         mut strategy: HostileStrategy,
     ) -> Option<SignedGeneration> {
+        let mut abandons_votes = false;
         for _ in 0..MAX_ROUND_COUNT {
-            let mut reports = self.prepare_members(member_count, Height(0));
+            let mut reports = self.prepare_members(members, Height(0));
             reports.extend(self.forge_reports(strategy, &reports[0]));
-            let height = match self.propose_generation(&reports) {
+            let height = match self.propose_generation(&reports, abandons_votes) {
                 Ok(generation) => {
                     if strategy == HostileStrategy::ReleaseSlowly {
                         self.release_block();
                     }
-                    match self.collect_approvals(member_count, generation) {
+                    match self.collect_approvals(members, generation, abandons_votes) {
                         Ok(signed) => return Some(signed),
                         // A false report can hide that a quorum needs the members that refuse.
-                        Err(kept_height) => (reports[..member_count]
+                        Err(kept_height) => (reports[..members.len()]
                             .iter()
                             .map(|it| it.summary.voted_height))
                         .fold(kept_height, Height::max),
@@ -122,17 +132,20 @@ impl Cluster {
                     return None;
                 }
             };
-            self.prepare_members(member_count, height);
+            self.prepare_members(members, height);
             // The operators delete the reports whose blocks their authors do not supply.
             if !self.wait_for_height(height, CATCH_UP_TIMEOUT_MS) {
+                // Without hostile reports, only erased shares can leave blocks uncertified.
+                abandons_votes = reports.len() == members.len()
+                    && self.setup.ceremonies.find_latest_erased_epoch().is_some();
                 strategy = HostileStrategy::Silent;
             }
         }
         None
     }
 
-    fn prepare_members(&mut self, member_count: usize, catch_up_height: Height) -> Vec<Report> {
-        Vec::from_iter((0..member_count).map(|index| {
+    fn prepare_members(&mut self, members: &[usize], catch_up_height: Height) -> Vec<Report> {
+        Vec::from_iter(members.iter().map(|&index| {
             let nonce = Digest(self.draw_bytes());
             let report = self.run_command(index, |node, verifier, now_ms| {
                 open_validator(node, verifier)?.prepare(nonce, now_ms, catch_up_height)
@@ -143,7 +156,10 @@ impl Cluster {
 
     /// `template` supplies the generation.
     fn forge_reports(&self, strategy: HostileStrategy, template: &Report) -> Vec<Report> {
-        let (reader, mut report) = (self.open_reader(self.honest_count), template.clone());
+        let (reader, mut report) = (
+            self.open_reader(self.hostile_members.start),
+            template.clone(),
+        );
         match strategy {
             HostileStrategy::InflateVotes => report.summary.voted_height = Height(u64::MAX),
             HostileStrategy::WithholdBlocks => {
@@ -158,7 +174,7 @@ impl Cluster {
             }
             _ => return Vec::new(),
         }
-        Vec::from_iter(self.nodes[self.honest_count..].iter().map(|node| {
+        Vec::from_iter(self.nodes[self.hostile_members.clone()].iter().map(|node| {
             report.summary.member = node.member;
             report.clone()
         }))
@@ -166,37 +182,52 @@ impl Cluster {
 
     fn release_block(&mut self) {
         let height = self
-            .open_reader(0)
+            .open_reader(self.honest_members[0])
             .get_height()
             .max(self.released_height.unwrap_or_default())
             .plus(1);
-        if let Ok(Some(block)) = self.open_reader(self.honest_count).read_header(height) {
+        if let Ok(Some(block)) = self
+            .open_reader(self.hostile_members.start)
+            .read_header(height)
+        {
             self.released_height = Some(height);
             self.sides.fill(false);
             self.start_all();
             let message = Message::Certificate(block.to_certificate().into());
             let envelope = Envelope::new(block.header.view.get_epoch(), message);
-            (0..self.honest_count)
-                .for_each(|to| self.send_message(self.honest_count, to, &envelope));
+            (self.participants.clone().into_iter())
+                .for_each(|to| self.send_message(self.hostile_members.start, to, &envelope));
             self.run_for(2000);
         }
     }
 
-    fn propose_generation(&self, reports: &[Report]) -> Result<Generation, RecoveryError> {
+    /// Names the latest configuration if an honest member lacks its share of the default one.
+    fn propose_generation(
+        &self,
+        reports: &[Report],
+        abandons_votes: bool,
+    ) -> Result<Generation, RecoveryError> {
         let (genesis, weakening) = (&self.nodes[0].genesis, self.scenario.weaken);
-        let options = ProposalOptions {
-            kept_height: (reports[..self.honest_count]
+        let mut options = ProposalOptions {
+            kept_height: (reports[..self.participants.len()]
                 .iter()
                 .map(|it| it.summary.durable_height)
                 .max())
-            .filter(|_| weakening == Some(RecoveryWeakening::IgnoreStoredVotes)),
-            configuration: None,
+            .filter(|_| abandons_votes || weakening == Some(RecoveryWeakening::IgnoreStoredVotes)),
+            ..ProposalOptions::default()
         };
         let (verifier, now_ms) = (
             create_verifier(genesis, weakening),
             self.read_clocks().unix_ms,
         );
         let mut generation = propose_generation(genesis, &verifier, reports, &options, now_ms)?;
+        let mut erased = self
+            .list_erased_shares(&generation.configuration)
+            .into_iter();
+        if erased.any(|id| self.participants.contains(&id.into())) {
+            options.configuration = Some(self.configuration.clone());
+            generation = propose_generation(genesis, &verifier, reports, &options, now_ms)?;
+        }
         if let (Some(kept), Some(RecoveryWeakening::ResetBlockTime)) =
             (generation.get_kept_header(), weakening)
         {
@@ -208,18 +239,28 @@ impl Cluster {
     /// Returns the kept height if no quorum approves, even after a catch-up.
     fn collect_approvals(
         &mut self,
-        member_count: usize,
+        members: &[usize],
         generation: Generation,
+        abandons_votes: bool,
     ) -> Result<SignedGeneration, Height> {
         let mut approvals = Vec::new();
+        let configuration = self.configuration.clone();
+        let share_configuration =
+            Some(&*configuration).filter(|it| it.threshold == generation.configuration.threshold);
+        self.honest_members = self.list_honest_members(&generation.configuration);
         for _ in 0..2 {
-            for index in 0..member_count {
+            for &index in members {
+                let Some(report) = generation.find_report(MemberId(index as u16)) else {
+                    continue;
+                };
+                let consent = Consent {
+                    share_configuration,
+                    abandoned_height: Some(report.voted_height)
+                        .filter(|it| abandons_votes && *it > generation.get_kept_height()),
+                    ..Consent::default()
+                };
                 let result = self.run_command(index, |node, verifier, now_ms| {
-                    open_validator(node, verifier)?.check_proposal(
-                        &generation,
-                        Consent::default(),
-                        now_ms,
-                    )
+                    open_validator(node, verifier)?.check_proposal(&generation, consent, now_ms)
                 });
                 if let (Ok(()), _)
                 | (
@@ -229,7 +270,7 @@ impl Cluster {
                 {
                     approvals.push(AdminSignature {
                         member: MemberId(index as u16),
-                        signature: self.nodes[index].keys.identities[index]
+                        signature: self.setup.keys.identities[index]
                             .sign(&generation.get_approval_message()),
                     });
                 }
@@ -241,7 +282,9 @@ impl Cluster {
             if signed.verify().is_ok() {
                 return Ok(signed);
             }
-            self.wait_for_height(generation.get_kept_height(), CATCH_UP_TIMEOUT_MS);
+            if !self.wait_for_height(generation.get_kept_height(), CATCH_UP_TIMEOUT_MS) {
+                self.fill_disks(&generation);
+            }
         }
         Err(generation.get_kept_height())
     }

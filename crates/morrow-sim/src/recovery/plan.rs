@@ -5,8 +5,8 @@ use morrow_storage::VoteLog;
 use serde::Serialize;
 use strum::VariantArray;
 
-use super::RecoveryWeakening;
 use super::cluster::Cluster;
+use super::{ChangeKind, RecoveryScenario, RecoveryWeakening};
 
 /// What a disaster does to an honest member's data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, VariantArray)]
@@ -40,16 +40,18 @@ pub enum HostileStrategy {
 /// One loss of state by more than f validators.
 #[derive(Clone, Debug, Serialize)]
 pub struct Disaster {
-    /// By honest member.
+    /// By honest member. Joiners repeat the list.
     pub fates: Vec<DiskFate>,
     /// The hostile members' part.
     pub strategy: HostileStrategy,
     /// Whether only hostile members get the last stored votes, and so hold receipts that nobody else has.
     pub hides_certificates: bool,
+    /// The change that precedes the disaster, and may be incomplete.
+    pub change: Option<ChangeKind>,
 }
 
 impl Disaster {
-    pub(super) fn draw(random: &mut Rng, honest_count: usize) -> Self {
+    pub(super) fn draw(random: &mut Rng, scenario: &RecoveryScenario, honest_count: usize) -> Self {
         let choices = [0..2, 2..3, 0..4].map(|range| &DiskFate::VARIANTS[range]);
         let choices = choices[random.usize(..choices.len())];
         Self {
@@ -58,6 +60,8 @@ impl Disaster {
             ),
             strategy: HostileStrategy::VARIANTS[random.usize(..HostileStrategy::VARIANTS.len())],
             hides_certificates: random.bool(),
+            change: (scenario.has_changes)
+                .then(|| ChangeKind::VARIANTS[random.usize(..ChangeKind::VARIANTS.len())]),
         }
     }
 
@@ -71,12 +75,17 @@ impl Cluster {
     /// Takes backups of the running network, cuts its power, and damages the disks. The validators
     /// may then run for a while, until the operators notice.
     pub(super) fn cause_disaster(&mut self, disaster: &Disaster) {
-        for index in 0..self.honest_count {
+        let mut honest = Vec::from_iter(0..self.nodes.len());
+        honest.retain(|index| !self.hostile_members.contains(index));
+        for &index in &honest {
             self.run_up_to(300);
             let node = &mut self.nodes[index];
             node.backups.push(node.disk.take_snapshot());
         }
         self.run_for(2000);
+        if let Some(kind) = disaster.change {
+            self.start_change(kind);
+        }
         self.hides_certificates = disaster.hides_certificates;
         self.run_up_to(1000);
         self.cut_all();
@@ -84,7 +93,8 @@ impl Cluster {
 
         let backup_index = self.random.usize(..self.nodes[0].backups.len());
         let marks_copies = self.scenario.weaken != Some(RecoveryWeakening::ResumeCopies);
-        for (node, fate) in self.nodes.iter().zip(&disaster.fates) {
+        for (index, fate) in honest.iter().zip(disaster.fates.iter().cycle()) {
+            let node = &self.nodes[*index];
             match fate {
                 DiskFate::Intact => continue,
                 DiskFate::Copied => {}
@@ -96,8 +106,13 @@ impl Cluster {
                 VoteLog::mark_lost(node.disk.clone()).expect("the disk has no fault");
             }
         }
+        for index in self.hostile_members.clone() {
+            self.nodes[index].is_attacking = disaster.strategy != HostileStrategy::Cooperate;
+        }
         if disaster.strategy != HostileStrategy::Cooperate {
-            let heights = (0..self.honest_count).map(|index| self.open_reader(index).get_height());
+            let heights = honest
+                .iter()
+                .map(|index| self.open_reader(*index).get_height());
             self.released_height = heights.max();
         }
         if self.random.bool() {

@@ -2,22 +2,21 @@
 
 use std::sync::Arc;
 
-use morrow_core::{
-    BoundaryRules, EpochKeys, EpochManager, Input, Keyring, ManagerSetup, MemberInput, Now,
-    Validator,
-};
-use morrow_crypto::{KeySet, Model, ShareSigner};
+use morrow_core::{BoundaryRules, EpochManager, Input, ManagerSetup, MemberInput, Now, PeerTable};
 use morrow_recovery::enter_generation;
-use morrow_storage::{MemoryDisk, Opened, Options};
-use morrow_types::{Configuration, DevelopmentKeys, Genesis, Height, LogRecord, MemberId};
+use morrow_storage::{BlockReader, MemoryDisk, Opened, Options};
+use morrow_types::{BlockBody, Configuration, DurableBlock, Genesis, Height, LogRecord, MemberId};
 
+use super::setup::Setup;
 use super::weakening::{RecoveryWeakening, create_verifier};
+use crate::ceremonies::MemberKeyring;
 
 pub(super) struct Node {
     pub member: MemberId,
     /// The member's own genesis file, which no disaster touches.
     pub genesis: Genesis,
-    pub keys: Arc<DevelopmentKeys>,
+    /// Whether its next process runs the behavior of the scenario.
+    pub is_attacking: bool,
     pub disk: MemoryDisk,
     pub backups: Vec<MemoryDisk>,
     pub process: Option<Process>,
@@ -26,34 +25,26 @@ pub(super) struct Node {
 pub(super) struct Process {
     pub machine: EpochManager,
     pub storage: Opened,
+    pub peers: Option<Arc<PeerTable>>,
     /// The records written to the vote log and to the data log.
     pub written_counts: [u64; 2],
     synced_counts: [u64; 2],
 }
 
-struct DealtKeyring(Arc<DevelopmentKeys>, MemberId);
-
-impl Keyring for DealtKeyring {
-    fn load_keys(&self, Configuration { change, threshold }: &Configuration) -> Option<EpochKeys> {
-        let (Self(keys, member), epoch) = (self, change.epoch);
-        let (share, identity) = (
-            &keys.shares[member.as_usize()],
-            &keys.identities[member.as_usize()],
-        );
-        let verifier = KeySet::<Model>::new(threshold, &change.get_identities()).ok()?;
-        let signer = ShareSigner::<Model>::new(threshold, member.0, share, identity).ok()?;
-        Some(EpochKeys {
-            verifier: Arc::new(verifier.with_epoch(epoch)),
-            signer: Some(Arc::new(signer.with_epoch(epoch))),
-        })
+impl Node {
+    pub fn initialize_disk(&self) {
+        self.disk.wipe();
+        morrow_storage::initialize(
+            self.disk.clone(),
+            &self.genesis.to_network(),
+            self.member.to_address(),
+        )
+        .expect("the disk is empty");
     }
 
-    fn erase_retired_keys(&self, _: &Configuration) {}
-}
-
-impl Node {
     pub fn start_process(
         &mut self,
+        setup: &Setup,
         seed: [u8; 32],
         now: Now,
         weakening: Option<RecoveryWeakening>,
@@ -73,6 +64,14 @@ impl Node {
                 end.max_height = Height(u64::MAX);
             }
         }
+        if let Some(table) = setup.ceremonies.get_stored_table(self.member) {
+            verifier
+                .merge_table(&table)
+                .expect("the stored keys precede or follow the genesis file");
+        }
+        (verifier.add_stored_handovers(&restored.epochs))
+            .expect("a validator stores only verified handovers");
+        let mut create_machine = setup.create_factory(self.is_attacking);
         let generation = self.genesis.get_latest_generation().cloned();
         let known_seed = (generation.as_ref().and_then(|it| it.kept.as_ref()))
             .filter(|_| weakening == Some(RecoveryWeakening::KnownFirstSeed))
@@ -88,17 +87,22 @@ impl Node {
             min_epoch: 0,
             protocol: Default::default(),
             retention_ms: None,
-            keyring: Arc::new(DealtKeyring(self.keys.clone(), self.member)),
+            keyring: Arc::new(MemberKeyring {
+                ceremonies: setup.ceremonies.clone(),
+                member: self.member,
+                audit: Default::default(),
+            }),
             create_machine: Box::new(move |mut start| {
                 let network = &mut start.config.network;
                 network.initial_seed = known_seed.unwrap_or(network.initial_seed);
-                Box::new(Validator::new(start))
+                create_machine(start)
             }),
             rules: BoundaryRules::default(),
         };
         self.process = Some(Process {
             machine: EpochManager::new(setup, restored, now),
             storage,
+            peers: None,
             written_counts: [0; 2],
             synced_counts: [0; 2],
         });
@@ -119,4 +123,21 @@ impl Process {
         result.expect("the disk has no fault");
         Some(input)
     }
+}
+
+/// Returns `None` unless the block is stored, and its transfers match its header.
+pub(super) fn read_block(reader: &BlockReader, height: Height) -> Option<DurableBlock> {
+    let first = reader.read_chunk(height, 0).ok()??;
+    let (mut position, mut chunks) = (first.transfers.len() as u32, vec![first.transfers]);
+    while position < first.certified.header.transfer_count {
+        let transfers = reader.read_chunk(height, position).ok()??.transfers;
+        position += transfers.len() as u32;
+        chunks.push(transfers);
+    }
+    Some(DurableBlock {
+        body: BlockBody::from_chunks(&first.certified.header, chunks).ok()?,
+        certified: first.certified,
+        lane_indexes: first.lane_indexes,
+        finality: None,
+    })
 }

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use morrow_core::{PackageStatus, PeerTable, elect_committee};
-use morrow_crypto::PublicShare;
+
 use morrow_types::{
-    AdminSignature, Change, Configuration, Envelope, EpochMember, Handover, Height, LanePolicy,
-    LogHeader, MemberCards, MemberId, Message, Network, Package, SkipList, ValidatorIndex, View,
-    get_fault_count,
+    Configuration, Envelope, Handover, Height, LogHeader, MemberId, Message, Network, Package,
+    SkipList, ValidatorIndex, View, get_fault_count,
 };
 
 use super::World;
@@ -16,9 +15,9 @@ use super::upgrades::MAX_UPGRADE_TIME;
 use crate::ceremonies::Ceremonies;
 use crate::check::BudgetChecker;
 use crate::keys::Keys;
-use crate::random::derive_seed;
+
 use crate::scenario::{Role, ScheduledChange};
-use crate::time::{MILLISECOND, Micros, SECOND, to_unix_ms};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::Check;
 
 /// How long before its activation time a package is submitted.
@@ -27,12 +26,6 @@ const SUBMISSION_LEAD: Micros = 2 * SECOND;
 const LATE_SHARE_DELAY: Micros = SECOND;
 /// How long operators wait for a handover before they skip the faulty members that block it.
 const SKIP_DELAY: Micros = 2 * SECOND;
-
-/// The dealer that stands in for the ceremony encrypts no share.
-const UNUSED_CARDS: MemberCards = MemberCards {
-    current: PublicShare([0; 48]),
-    next: PublicShare([0; 48]),
-};
 
 pub(super) struct Epochs {
     pub ceremonies: Ceremonies,
@@ -131,15 +124,7 @@ impl<'a> World<'a, '_> {
         self.processes[usize::from(process)]
             .peers
             .as_ref()
-            .is_none_or(|table| {
-                let change = &table.configuration.change;
-                change.find_index(peer).is_some()
-                    || table.non_member_peers.iter().any(|(id, _)| *id == peer)
-                    || self
-                        .epochs
-                        .ceremonies
-                        .has_later_peer(member, change.epoch, peer)
-            })
+            .is_none_or(|table| self.epochs.ceremonies.admits_peer(table, member, peer))
     }
 
     /// Returns whether a message of `sender` to `to`, or to all members, goes to `receiver`.
@@ -228,7 +213,10 @@ impl<'a> World<'a, '_> {
             self.epochs.submission_height = self.epochs.sequenced_height;
             let variants = 0..=u64::from(change.has_rival);
             self.epochs.packages = variants
-                .map(|variant| self.create_package(change, variant))
+                .map(|variant| {
+                    let (ceremonies, current) = (&self.epochs.ceremonies, self.epochs.get_latest());
+                    ceremonies.create_package(self.keys, self.scenario, current, change, variant)
+                })
                 .collect();
         }
         let members = self.list_honest_members();
@@ -288,17 +276,11 @@ impl<'a> World<'a, '_> {
             return SkipList::default();
         }
         SkipList {
-            signatures: self.collect_signatures(&next.change, next.get_skip_message(&members)),
+            signatures: self
+                .keys
+                .collect_signatures(&next.change, next.get_skip_message(&members)),
             members,
         }
-    }
-
-    fn collect_signatures(&self, signers: &Change, message: Vec<u8>) -> Vec<AdminSignature> {
-        let sign_as = |member: MemberId| AdminSignature {
-            member,
-            signature: self.keys.identities[member.as_usize()].sign(&message),
-        };
-        signers.iter_member_ids().map(sign_as).collect()
     }
 
     fn submit_package(&mut self, process: u16, package: Package) {
@@ -316,63 +298,6 @@ impl<'a> World<'a, '_> {
             let epoch = self.epochs.get_latest().change.epoch;
             let envelope = Envelope::new(epoch, Message::Package(Arc::new(package)));
             self.deliver_message(process, ValidatorIndex(process), envelope);
-        }
-    }
-
-    fn create_package(&self, scheduled: &ScheduledChange, variant: u64) -> Package {
-        let (current, identities) = (self.epochs.get_latest(), &self.keys.identities);
-        let mut change = current.create_change();
-        change.activation_ms = to_unix_ms(scheduled.at_ms * MILLISECOND) + variant;
-        change
-            .members
-            .retain(|member| !scheduled.removed.contains(&member.id.0));
-        for _ in 0..scheduled.join_count {
-            let id = change.next_member_id;
-            let identity = identities[usize::from(id.0)].public_key();
-            change.members.push(EpochMember {
-                id,
-                name: format!("validator-{id}"),
-                identity,
-                admin_key: identity,
-                lane: LanePolicy::default(),
-            });
-            change.next_member_id = id.plus(1);
-        }
-        for member in &mut change.members {
-            member.lane.max_bytes_per_second = scheduled.max_lane_bytes_per_second;
-        }
-        let key_seed = if !scheduled.keeps_shares {
-            change.set_fresh_key(vec![UNUSED_CARDS; change.members.len()]);
-            let quorum = self.scenario.protocol.get_quorum(change.members.len());
-            change.set_quorum(quorum as u16).expect("the key is fresh");
-            Some(derive_seed(
-                self.scenario.seed,
-                "sharing",
-                2 * change.epoch + variant,
-            ))
-        } else {
-            self.epochs
-                .ceremonies
-                .get_secrets(|other| other == &**current)
-                .key_seed
-        };
-        let secrets = (self.keys.deal_epoch)(change, key_seed);
-        let configuration = secrets.configuration.clone();
-        self.epochs
-            .ceremonies
-            .add_secrets(secrets, &scheduled.absent);
-        Package {
-            skip_list: SkipList::default(),
-            cards_digest: morrow_crypto::Digest::ZERO,
-            approvals: self.collect_signatures(
-                &current.change,
-                configuration
-                    .change
-                    .get_approval_message(morrow_crypto::Digest::ZERO),
-            ),
-            readiness: self
-                .collect_signatures(&configuration.change, configuration.get_readiness_message()),
-            configuration,
         }
     }
 }

@@ -67,7 +67,7 @@ impl SenderIndexer {
     }
 
     /// A file that is inaccessible, or of another owner or version, gives an error after the others are loaded.
-    fn load_runs(&mut self) -> Result<()> {
+    pub(super) fn load_runs(&mut self) -> Result<()> {
         let (directory, index) = (&self.store.directory, &self.store.senders);
         let mut names: BTreeSet<String> = directory.list_files()?.into_iter().collect();
         names.retain(|name| name.starts_with(RUN_NAME_PREFIX));

@@ -315,8 +315,7 @@ async fn known_issue_receipt_from_a_clock_step_is_found_after_a_refresh() {
 
 /// Member 0 proposes and approves while its clock is wrong. The others refuse that time.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn known_issue_repeated_propose_replaces_a_wrong_time() {
+async fn repeated_propose_replaces_a_wrong_time() {
     let mut clocks = ClockNetwork::start().await;
     clocks.stop_and_set_error(0);
     let network = &clocks.network;
@@ -337,16 +336,23 @@ async fn known_issue_repeated_propose_replaces_a_wrong_time() {
         text.rsplit_once("Id: ").unwrap().1.trim().to_owned()
     };
     ALL.for_each(|index| assert!(run_member_step(index, "prepare").status.success()));
-    clocks.set_error(0..1, HOUR_SECONDS);
-    let wrong_id = propose_generation();
-    let approve = format!("approve --id {wrong_id}");
-    assert!(run_member_step(0, &approve).status.success());
-    assert_failure(&run_member_step(1, &approve), 1, "check the clocks");
+    for error_seconds in [HOUR_SECONDS, -HOUR_SECONDS] {
+        network.run_script("rm -f channel/generation.json");
+        clocks.set_error(0..1, error_seconds);
+        let wrong_id = propose_generation();
+        let approve = format!("approve --id {wrong_id}");
+        assert!(run_member_step(0, &approve).status.success());
+        assert_failure(&run_member_step(1, &approve), 1, "check the clocks");
 
-    clocks.set_error(0..1, 0);
-    let repeated_id = propose_generation();
-    network.run_script("rm channel/generation.json");
-    let approve = format!("approve --id {}", propose_generation());
-    ALL.for_each(|index| assert!(run_member_step(index, &approve).status.success()));
-    assert_ne!(repeated_id, wrong_id, "known issue: the wrong time stays");
+        clocks.set_error(0..1, 0);
+        let corrected_id = propose_generation();
+        assert_ne!(corrected_id, wrong_id);
+        let approve = format!("approve --id {corrected_id}");
+        assert!(run_member_step(0, &approve).status.success());
+        // A wrong clock does not replace a correct time.
+        clocks.set_error(0..1, error_seconds);
+        assert_eq!(propose_generation(), corrected_id);
+        clocks.set_error(0..1, 0);
+        ALL.for_each(|index| assert!(run_member_step(index, &approve).status.success()));
+    }
 }

@@ -144,6 +144,7 @@ impl TestLog {
             prepared_ms: 0,
         };
         let generation = Generation {
+            sender_indexes: Vec::new(),
             format_version: 1,
             network: self.network.id,
             parent: self.network.generation,

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use morrow_ceremony::recover::{ApprovalOverrides, RecoveringMember};
+use morrow_crypto::Digest;
 
 use super::ConsentArguments;
 use crate::commands::reconfigure::SignerArguments;
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// blocks. Wrong ones void kept receipts, or accept abandoned ones
     #[arg(long)]
     allow_other_segments: bool,
+    /// Approve this copy of the sender index, whose digest its holder has confirmed. Repeat it for each
+    #[arg(long, value_name = "DIGEST")]
+    sender_index: Vec<Digest>,
     #[command(flatten)]
     signer: SignerArguments,
 }
@@ -42,6 +46,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             abandoned_height: arguments.consent.get_abandoned_height(),
             allows_missing_blocks: arguments.allow_missing_blocks,
             allows_other_segments: arguments.allow_other_segments,
+            sender_indexes: &arguments.sender_index,
         },
         &arguments.signer.load_signer()?,
     )?;

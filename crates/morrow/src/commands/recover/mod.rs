@@ -1,6 +1,7 @@
 //! `morrow recover`.
 
 mod approve;
+mod export_index;
 mod install;
 mod prepare;
 mod propose;
@@ -29,6 +30,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     Prepare(prepare::Arguments),
+    ExportIndex(export_index::Arguments),
     Propose(propose::Arguments),
     Approve(approve::Arguments),
     Install(install::Arguments),
@@ -38,6 +40,7 @@ enum Command {
 pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Prepare(arguments) => prepare::run(arguments),
+        Command::ExportIndex(arguments) => export_index::run(arguments),
         Command::Propose(arguments) => propose::run(arguments),
         Command::Approve(arguments) => approve::run(arguments),
         Command::Install(arguments) => install::run(arguments),

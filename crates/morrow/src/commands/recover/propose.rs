@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use morrow_ceremony::recover::RecoveryChannel;
+use morrow_crypto::Digest;
 use morrow_recovery::ProposalOptions;
 use morrow_types::{Genesis, Height, read_text_file};
 
@@ -25,6 +26,9 @@ pub struct Arguments {
     /// [default: those of the kept block]
     #[arg(long, value_name = "FILE")]
     configuration: Option<PathBuf>,
+    /// Give every member the sender index from `export-index`. Repeat it for each holder
+    #[arg(long, value_name = "DIGEST")]
+    sender_index: Vec<Digest>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -36,6 +40,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = ProposalOptions {
         kept_height: arguments.kept_height.map(Height),
         configuration: configuration.transpose()?,
+        sender_indexes: arguments.sender_index,
     };
     let channel = RecoveryChannel::new(&arguments.channel);
     let generation = channel.propose_generation(&genesis, &verifier, &options)?;

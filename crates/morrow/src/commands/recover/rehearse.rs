@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use morrow_ceremony::reconfigure::AdminSigner;
 use morrow_ceremony::recover::{ApprovalOverrides, RecoveringMember, RecoveryChannel};
+use morrow_crypto::Digest;
 use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
 use morrow_recovery::ProposalOptions;
 use morrow_storage::{FileDisk, StorageError, open_reader};
 use morrow_types::{
     Configuration, Generation, Genesis, Height, MAX_MEMBER_IDS, MemberId, MemberReport, Network,
+    get_fault_count,
 };
 use rayon::prelude::*;
 
@@ -65,6 +67,7 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
     let mut options = ProposalOptions {
         kept_height: durable_height.filter(|durable| *durable < height),
         configuration: None,
+        sender_indexes: export_scarce_indexes(&members, &channel)?,
     };
     let mut generation = channel.propose_generation(&genesis, &verifier, &options);
     if !(generation.as_ref()).is_ok_and(|it| has_quorum_of_shares(&members, &it.configuration)) {
@@ -145,6 +148,35 @@ async fn catch_up(
     Ok(())
 }
 
+/// Exports the complete sender indexes, if too few members have one for the others to fetch it.
+fn export_scarce_indexes(
+    members: &[RecoveringMember],
+    channel: &RecoveryChannel,
+) -> Result<Vec<Digest>> {
+    let mut holders = Vec::new();
+    for member in members {
+        holders.extend(
+            member
+                .list_sender_index_gaps()?
+                .is_empty()
+                .then_some(member),
+        );
+    }
+    if holders.len() > get_fault_count(members.len()) {
+        return Ok(Vec::new());
+    }
+    let export = |member: &&RecoveringMember| {
+        let result = member.export_sender_index(channel);
+        Some(
+            result
+                .inspect_err(|error| tracing::warn!("{error:#}"))
+                .ok()?
+                .0,
+        )
+    };
+    Ok(holders.iter().filter_map(export).collect())
+}
+
 fn has_quorum_of_shares(members: &[RecoveringMember], configuration: &Configuration) -> bool {
     let threshold = &configuration.threshold;
     let holders = (members.iter()).filter(|member| {
@@ -184,6 +216,7 @@ fn install_generation(
             abandoned_height: get_abandoned_height(member),
             allows_missing_blocks: true,
             allows_other_segments: true,
+            sender_indexes: &generation.sender_indexes,
         };
         if let Err(error) =
             member.approve_generation(channel, generation, overrides, &AdminSigner::Identity)

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use morrow_adversary::Behavior;
 use morrow_sim::{RecoveryScenario, RecoveryWeakening, run_recovery};
 use morrow_types::{MAX_VALIDATORS, MIN_VALIDATORS};
 use rayon::prelude::*;
@@ -23,6 +24,12 @@ pub struct Arguments {
     /// Use the smallest safe quorum instead of n - f
     #[arg(long)]
     min_quorum: bool,
+    /// Submit a change of members, keys or parameters before each disaster
+    #[arg(long)]
+    changes: bool,
+    /// What the hostile validators do between recoveries; see `morrow sim list`
+    #[arg(long, value_name = "NAME")]
+    behavior: Option<Behavior>,
     /// Replace one rule with a naive one; docs/recovery.md lists them
     #[arg(long, value_name = "NAME")]
     weaken: Option<RecoveryWeakening>,
@@ -34,6 +41,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             uses_min_quorum: arguments.min_quorum,
             seed: arguments.seed.wrapping_add(offset),
             validators: arguments.validators.into(),
+            has_changes: arguments.changes,
+            behavior: arguments.behavior,
             weaken: arguments.weaken,
         })
     };

@@ -389,25 +389,89 @@ fn undeclared_rollback_of_a_quorum_is_named_as_a_fork_and_repaired() {
 }
 
 /// Only validator 3 keeps the sender index of the pruned blocks, and a client needs f + 1 = 2 answers.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_generation_restores_a_sender_index_with_f_holders() {
+fn create_network_with_one_index_holder() -> TestNetwork {
     let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"]);
-    let address = network.read_output("keygen --output idle.key --genesis genesis.json");
+    for name in ["idle", "used"] {
+        network.read_output(&format!(
+            "keygen --output {name}.key --genesis genesis.json"
+        ));
+    }
     network.start_with_retention();
+    let height =
+        parse_json_lines(network.read_output(&format_payment("used")).as_bytes())[0]["height"]
+            .as_f64()
+            .unwrap();
     wait_until("every validator has pruned", || {
-        (0..VALIDATOR_COUNT).all(|index| network.get_metric(index, "morrow_first_height") > 1.0)
+        (0..VALIDATOR_COUNT).all(|index| network.get_metric(index, "morrow_first_height") > height)
     });
     network.stop_founders(Signal::TERM);
-    network.run_script("rm -f validator-[012]/data/senders-*");
+    network.run_script("rm -f validator-[012]/data/senders-* used.key.state*");
+    network
+}
+
+fn format_payment(key_name: &str) -> String {
+    let receiver = morrow_crypto::SigningKey::from_seed([8; 32]).public_key();
+    format!(
+        "submit --directory . --key {key_name}.key --reference r --receiver {receiver} --amount 1 --currency EUR --timeout 20 --json"
+    )
+}
+
+#[test]
+fn generation_restores_a_sender_index_with_f_holders() {
+    let mut network = create_network_with_one_index_holder();
     network.start_new_generation();
-    let output = network.run_client(&format!(
-        "submit --directory . --key idle.key --reference r --receiver {} --amount 1 --currency EUR --timeout 20",
-        address.trim()
-    ));
-    assert!(
-        output.status.success(),
-        "known issue: the idle key cannot pay: {}",
-        String::from_utf8_lossy(&output.stderr)
+    network.read_output(&format_payment("idle"));
+    let refusal = String::from_utf8(network.run_client(&format_payment("used")).stderr).unwrap();
+    let advice = refusal
+        .split('`')
+        .nth(1)
+        .unwrap()
+        .trim_start_matches("morrow ");
+    assert_failure(
+        &network.run_client(&format!("{advice} --directory . --key used.key")),
+        1,
+        "pruned",
+    );
+}
+
+#[test]
+fn sender_index_is_installed_only_with_its_confirmed_digest() {
+    let network = create_network_with_one_index_holder();
+    let run_step = |index: usize, step: &str| {
+        network.run_client(&format!(
+            "recover {step} --channel channel --config validator-{index}/config.toml"
+        ))
+    };
+    let get_last_word = |text: &str| text.split_whitespace().last().unwrap().to_owned();
+    assert_failure(&run_step(0, "export-index"), 1, "has no sender index");
+    (0..4).for_each(|index| assert!(run_step(index, "prepare").status.success()));
+    let digest = get_last_word(&String::from_utf8(run_step(3, "export-index").stdout).unwrap());
+    let propose = |flags: &str| {
+        get_last_word(&network.read_output(&format!(
+            "recover propose --genesis genesis.json --channel channel{flags}"
+        )))
+    };
+    let flag = format!(" --sender-index {digest}");
+    assert_failure(
+        &run_step(0, &format!("approve --id {}{flag}", propose(""))),
+        1,
+        "does not list",
+    );
+    let id = propose(&flag);
+    assert_failure(&run_step(0, &format!("approve --id {id}")), 1, &flag);
+    (0..3).for_each(|index| {
+        assert!(
+            run_step(index, &format!("approve --id {id}{flag}"))
+                .status
+                .success()
+        )
+    });
+    assert!(run_step(0, &format!("install --id {id}")).status.success());
+    assert!(run_step(0, "export-index").status.success());
+    network.run_script(&format!("echo >> channel/sender-index-{digest}.bin"));
+    assert_failure(
+        &run_step(1, &format!("install --id {id}")),
+        1,
+        "another digest",
     );
 }

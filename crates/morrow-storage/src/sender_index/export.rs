@@ -1,0 +1,107 @@
+//! A copy of a stopped validator's sender summaries, which a generation can give to every member.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use morrow_types::{SENDER_PREFIX_END, SenderSummary};
+
+use super::SenderIndexer;
+use crate::BlockReader;
+use crate::error::Result;
+
+/// What the sender index says about consecutive blocks. Nothing certifies it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SenderIndexCopy {
+    first_height: u64,
+    /// One for each block. An unknown one is 0.
+    timestamps_ms: Vec<u64>,
+    /// By sender prefix.
+    last_heights: BTreeMap<u64, u64>,
+}
+
+impl SenderIndexCopy {
+    /// Returns the heights of the blocks.
+    pub fn get_heights(&self) -> Range<u64> {
+        self.first_height..(self.first_height).saturating_add(self.timestamps_ms.len() as u64)
+    }
+}
+
+impl BlockReader {
+    /// Returns the heights that have neither a block nor an index. No [`SenderIndexer`] may be running.
+    pub fn list_sender_index_gaps(&self) -> Result<Vec<Range<u64>>> {
+        let mut indexer = SenderIndexer::new(self);
+        indexer.load_runs()?;
+        Ok(indexer.list_gaps())
+    }
+
+    /// Copies the longest part of the index that has no gap. No [`SenderIndexer`] may be running.
+    pub fn export_sender_index(&self) -> Result<SenderIndexCopy> {
+        SenderIndexer::new(self).load_runs()?;
+        let runs = Vec::from_iter(self.store.senders.lock_runs().values().copied());
+        let parts = runs.chunk_by(|left, right| left.last_height + 1 == right.first_height);
+        let (runs, heights) = parts
+            .map(|runs| {
+                (
+                    runs,
+                    runs[0].first_height..runs[runs.len() - 1].last_height + 1,
+                )
+            })
+            .max_by_key(|(_, heights)| heights.end - heights.start)
+            .unwrap_or((&[], 1..1));
+        let mut last_heights = BTreeMap::new();
+        for run in runs {
+            for entry in run.iter_entries(&self.store.directory, None)? {
+                let entry = entry?;
+                last_heights.insert(entry.get_sender_prefix(), entry.get_height());
+            }
+        }
+        Ok(SenderIndexCopy {
+            first_height: heights.start,
+            timestamps_ms: self.read_timestamps_ms(heights)?,
+            last_heights,
+        })
+    }
+
+    /// Fills the index's gaps, as far as all of `copies` cover them. Each sender gets its highest
+    /// height, so no transfer is hidden if one copy is true. No [`SenderIndexer`] may be running.
+    pub fn import_sender_index(&self, copies: &[SenderIndexCopy]) -> Result<()> {
+        let intersect = |left: Range<u64>, right: Range<u64>| {
+            left.start.max(right.start)..left.end.min(right.end)
+        };
+        let Some(covered) = copies
+            .iter()
+            .map(SenderIndexCopy::get_heights)
+            .reduce(intersect)
+        else {
+            return Ok(());
+        };
+        let gaps = self.list_sender_index_gaps()?.into_iter();
+        for heights in (gaps.map(|gap| intersect(gap, covered.clone()))).filter(|it| !it.is_empty())
+        {
+            let find_common_timestamp = |height: u64| {
+                let timestamps_ms =
+                    (copies.iter()).map(|it| it.timestamps_ms[(height - it.first_height) as usize]);
+                timestamps_ms
+                    .filter(|it| *it > 0)
+                    .all_equal_value()
+                    .unwrap_or(0)
+            };
+            let timestamps_ms = Vec::from_iter(heights.clone().map(find_common_timestamp));
+            self.write_timestamps(heights.start, &timestamps_ms)?;
+            let sender_summaries = (copies
+                .iter()
+                .map(|it| it.last_heights.range(..SENDER_PREFIX_END)))
+            .kmerge()
+            .coalesce(|left, right| (left.0 == right.0).then_some(right).ok_or((left, right)))
+            .filter(|(_, height)| **height >= heights.start)
+            .map(|(prefix, height)| SenderSummary {
+                sender_prefix: *prefix,
+                height: (heights.end - 1).min(*height),
+            });
+            self.write_sender_summaries(heights.clone(), sender_summaries.map(Ok))?;
+        }
+        Ok(())
+    }
+}
