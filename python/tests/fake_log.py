@@ -47,9 +47,13 @@ class FakeLog:
     """Everything derives from `label` and `start_ms`. Equal counts give equal group keys."""
 
     def __init__(
-        self, validator_count: int = 4, label: str = "log", start_ms: int | None = None
+        self,
+        validator_count: int = 4,
+        label: str = "log",
+        start_ms: int | None = None,
+        quorum: int | None = None,
     ) -> None:
-        quorum = validator_count - (validator_count - 1) // 3
+        quorum = quorum or validator_count - (validator_count - 1) // 3
         self.coefficients = [
             int.from_bytes(derive_bytes(f"coefficient {k}")[1:]) for k in range(quorum)
         ]

@@ -248,6 +248,40 @@ fn only_a_quorum_can_skip_a_member_that_is_not_ready() {
 }
 
 #[test]
+fn key_has_the_safe_quorum_that_the_admins_approved() {
+    let mut replacement = Replacement::new();
+    let (genesis, secrets) = Genesis::deal::<Bls>(6, 5, Parameters::default(), [1; 32]);
+    (replacement.current, replacement.keys) =
+        (Configuration::from_genesis(&genesis), secrets.identities);
+    let mut change = replacement.current.create_change();
+    assert_eq!(change.set_quorum(4), Err(ChangeError::FreshKeyRequired));
+    change.set_fresh_key(vec![CARDS; 6]);
+    let mut create_package = |quorum, key_quorum, approval_count| {
+        change.set_quorum(quorum).unwrap();
+        let threshold = deal_keys::<Bls>(6, key_quorum, [2; 32]).public;
+        let next = Configuration {
+            change: change.clone(),
+            threshold,
+        };
+        let signers = [0, 1, 2, 3, 4, 5];
+        Package {
+            cards_digest: Digest::ZERO,
+            approvals: replacement.sign_message(
+                &signers[..approval_count],
+                change.get_approval_message(Digest::ZERO),
+            ),
+            readiness: replacement.sign_message(&signers, next.get_readiness_message()),
+            skip_list: SkipList::default(),
+            configuration: Arc::new(next),
+        }
+    };
+    assert_eq!(create_package(4, 4, 5).verify(&replacement.current), Ok(()));
+    replacement.assert_refused(&create_package(4, 4, 4), "expected at least 5");
+    replacement.assert_refused(&create_package(5, 4, 5), "threshold is 4, expected 5");
+    replacement.assert_refused(&create_package(3, 3, 5), "quorum is 3, expected 4 to 5");
+}
+
+#[test]
 fn growth_must_keep_a_correct_holder_of_every_block() {
     let Replacement { current, next, .. } = Replacement::new();
     let mut change = next.change;

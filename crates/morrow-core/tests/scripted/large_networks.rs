@@ -1,0 +1,105 @@
+//! Statements in a network of 49 validators, about batches that some of them have never seen.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use morrow_types::*;
+
+use crate::cluster::{Cluster, to_index};
+use crate::lane_attacks::start_quorum;
+use crate::messages::{create_batch, create_child, create_report};
+
+const VALIDATOR_COUNT: usize = 49;
+const LANE: usize = 48;
+/// The last honest validator.
+const TARGET: usize = 32;
+
+/// Sends a chain of `length` empty batches to `holders`, and returns its tip.
+fn send_chain(cluster: &mut Cluster, length: u64, holders: Range<usize>) -> BatchId {
+    let first_index = get_first_index(cluster.get_status(0).view);
+    let mut tip = BatchId::create_root(to_index(LANE));
+    for index in first_index..first_index + length {
+        let batch = create_child(tip, index, &[]);
+        tip = batch.id;
+        for holder in holders.clone() {
+            cluster.inject(LANE, holder, Message::Batch(Arc::clone(&batch)));
+        }
+    }
+    tip
+}
+
+/// Runs until the start of a view whose leader is in `leaders`.
+fn wait_for_leader(cluster: &mut Cluster, leaders: Range<usize>) {
+    cluster.run_until(|cluster| {
+        cluster.get_now().unix_ms % 1000 == 300
+            && (cluster.get_status(0).leader).is_some_and(|it| leaders.contains(&it.as_usize()))
+    });
+}
+
+#[test]
+fn reports_alone_convince_a_voter_that_holds_a_fork_or_nothing() {
+    let (mut cluster, _) = start_quorum(VALIDATOR_COUNT);
+    let holder_count = cluster
+        .network
+        .get_thresholds()
+        .get_availability_threshold();
+    wait_for_leader(&mut cluster, 0..holder_count);
+    let (leader, mut proposal) = cluster.intercept_proposal();
+    cluster.set_filter(|_, _, message| match message {
+        Message::Report(report) => report.available.is_empty(),
+        message => !matches!(message, Message::ReportSnapshot(_)),
+    });
+    let tip = send_chain(&mut cluster, 1, 0..holder_count);
+    let fork = create_batch(LANE, tip.index, &[cluster.create_transfer()]);
+    cluster.inject(LANE, TARGET, Message::Batch(fork));
+    proposal.cut = vec![tip];
+    cluster.count_votes_for(leader, proposal.clone());
+    assert_eq!(cluster.count_votes_for(leader, proposal), TARGET);
+}
+
+#[test]
+fn validator_with_a_fork_orders_the_batch_that_the_others_hold() {
+    let (mut cluster, hostile) = start_quorum(VALIDATOR_COUNT);
+    let threshold = cluster
+        .network
+        .get_thresholds()
+        .get_availability_threshold();
+    let tip = send_chain(&mut cluster, 1, 0..threshold - hostile.len());
+    let transfer = cluster.create_transfer();
+    let fork = create_batch(LANE, tip.index, std::slice::from_ref(&transfer));
+    for from in hostile {
+        cluster.inject_to_all(from, create_report(&[tip, fork.id], &[fork.id]));
+    }
+    cluster.inject(LANE, TARGET, Message::Batch(fork));
+    cluster.run_for(2_000);
+    assert_eq!(
+        cluster.get_status(TARGET).peers[LANE].lane_ordered_index,
+        tip.index
+    );
+    assert!(!cluster.read_log(TARGET).contains(&transfer));
+}
+
+/// Its holders and the hostile validators are a quorum, so no validator finds it available.
+#[test]
+fn finalized_chain_that_was_never_available_is_fetched_in_parallel() {
+    let (mut cluster, hostile) = start_quorum(VALIDATOR_COUNT);
+    let holder_count = cluster.network.quorum - hostile.len();
+    wait_for_leader(&mut cluster, holder_count..TARGET);
+    let tip = send_chain(&mut cluster, 40, 0..holder_count);
+    let (leader, mut proposal) = cluster.intercept_proposal();
+    proposal.cut = vec![tip];
+    let (view, digest) = (proposal.view, proposal.compute_digest());
+    assert_eq!(cluster.count_votes_for(leader, proposal), holder_count);
+    cluster.heal();
+    let certificate = cluster.certify(Subject::Notarize {
+        view,
+        proposal: digest,
+    });
+    cluster.inject_to_all(LANE, Message::Certificate(certificate));
+    // A round trip for each batch would take 800 ms.
+    cluster.run_for(300);
+    assert_eq!(
+        cluster.get_status(TARGET).peers[LANE].lane_ordered_index,
+        tip.index
+    );
+}
