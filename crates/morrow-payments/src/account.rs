@@ -3,7 +3,8 @@
 //! All spellings of a reference share their first id, as in every release. The signature's nonce
 //! depends on the exact spelling, so the log tells the key's holder which spelling a transfer paid.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -26,9 +27,9 @@ pub struct Account {
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
     signer: LabeledSigner,
-    /// The signatures of the recorded attempts that this process is sending. Recognizing them here
-    /// spares the record's thread a signature for each payment.
-    in_flight: Mutex<HashSet<SignaturePrefix>>,
+    /// The signatures that this process is sending, each with the hash of the reference that it commits
+    /// to. Recognizing them here spares the engine's thread a signature for each payment.
+    in_flight: Mutex<HashMap<SignaturePrefix, u64>>,
 }
 
 /// Keeps signatures in [`Account::in_flight`] until it is dropped.
@@ -81,22 +82,30 @@ impl Account {
 
     pub fn mark_in_flight<'a>(
         self: &Arc<Self>,
-        transfers: impl Iterator<Item = TransferRef<'a>>,
+        transfers: impl Iterator<Item = (TransferRef<'a>, &'a Reference)>,
     ) -> InFlightGuard {
-        let prefixes: Vec<_> = transfers.map(get_signature_prefix).collect();
-        self.lock_in_flight().extend(&prefixes);
+        let (mut in_flight, mut prefixes) = (self.lock_in_flight(), Vec::new());
+        for (transfer, reference) in transfers {
+            let (prefix, hash) = (
+                get_signature_prefix(transfer),
+                in_flight.hasher().hash_one(reference),
+            );
+            in_flight.insert(prefix, hash);
+            prefixes.push(prefix);
+        }
         InFlightGuard {
             account: self.clone(),
             prefixes,
         }
     }
 
-    pub fn is_in_flight(&self, transfer: TransferRef) -> bool {
-        self.lock_in_flight()
-            .contains(&get_signature_prefix(transfer))
+    pub fn is_in_flight(&self, transfer: TransferRef, reference: &Reference) -> bool {
+        let in_flight = self.lock_in_flight();
+        in_flight.get(&get_signature_prefix(transfer))
+            == Some(&in_flight.hasher().hash_one(reference))
     }
 
-    fn lock_in_flight(&self) -> MutexGuard<'_, HashSet<SignaturePrefix>> {
+    fn lock_in_flight(&self) -> MutexGuard<'_, HashMap<SignaturePrefix, u64>> {
         self.in_flight
             .lock()
             .unwrap_or_else(PoisonError::into_inner)

@@ -3,10 +3,10 @@
 use anyhow::{Context, Result};
 use morrow_types::TransferId;
 
+use crate::engine::{CompetingAttempt, Engine, Entry, Settlement};
 use crate::id::{Tag, get_tag};
 use crate::payment::truncate_digest;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
-use crate::state_file::{CompetingAttempt, Entry, Settlement, Tables};
 use crate::{Order, Origin, PaymentPolicy, PolicyViolation, Reference, Refusal};
 
 /// What a record holds for a reference.
@@ -82,10 +82,10 @@ pub struct Attempt {
     pub needs_proof: bool,
 }
 
-pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
+pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
     let refuse = |refusal, is_final| Ok(Decision::Refused { refusal, is_final });
-    let tag = match resolve_reference(tables, &order.reference)? {
-        Resolution::Found(entry, is_exact) => return decide_repeat(tables, order, entry, is_exact),
+    let tag = match resolve_reference(engine, &order.reference)? {
+        Resolution::Found(entry, is_exact) => return decide_repeat(engine, order, entry, is_exact),
         Resolution::Unused(tag) => tag,
         Resolution::UnknownSpelling(entry) => {
             return refuse(refuse_unknown_spelling(&entry)?, false);
@@ -96,23 +96,23 @@ pub fn decide_order(tables: &mut Tables, order: &Order) -> Result<Decision> {
                 return refuse(Refusal::OtherSpelling(other.reference), false);
             }
             if other.settlement.is_none() {
-                return Ok(compete_for_id(tables, other));
+                return Ok(compete_for_id(engine, other));
             }
             own_tag
         }
     };
-    match find_interrupted_payment(tables, order)? {
+    match find_interrupted_payment(engine, order)? {
         Some(refusal) => refuse(refusal, false),
         None => Ok(Decision::New(tag)),
     }
 }
 
 /// Records the attempt to send, so it never returns `New`. `decision` must be the latest result of
-/// [`decide_order`] in this transaction.
+/// [`decide_order`] in this job.
 ///
-/// The id is that of the cursor's own slot. The same transaction shows the record to have every
+/// The id is that of the cursor's own slot. The same job shows the record to have every
 /// payment of the earlier slots, so a record that is behind only gets an id that has expired.
-pub fn record_attempt(tables: &mut Tables, order: &Order, decision: Decision) -> Result<Decision> {
+pub fn record_attempt(engine: &mut Engine, order: &Order, decision: Decision) -> Result<Decision> {
     let tag = match decision {
         Decision::New(tag) => tag,
         Decision::Send(attempt) if !attempt.is_recorded => {
@@ -120,43 +120,28 @@ pub fn record_attempt(tables: &mut Tables, order: &Order, decision: Decision) ->
                 digest: order.payment.compute_digest(&attempt.id),
                 fingerprint: order.payment.compute_fingerprint(),
             };
-            let attempts = tables
-                .summary
-                .competing_attempts
-                .entry(*attempt.id.as_bytes());
-            attempts
-                .or_default()
-                .insert(order.reference.0.clone(), contents);
+            let other = engine.get_entry(&get_tag(&attempt.id))?;
+            engine.replace_entry(other.context("the id has no attempt")?, |entry| {
+                entry
+                    .competitors
+                    .insert(order.reference.0.clone(), contents);
+            });
             return Ok(Decision::Send(attempt));
         }
         decision => return Ok(decision),
     };
-    let schedule = tables.account.schedule;
-    let id = schedule.derive_id(schedule.get_slot(tables.get_cursor().timestamp_ms), &tag);
-    let row_id = tables.insert_entry(Entry {
-        row_id: 0,
-        tag,
+    let schedule = engine.account.schedule;
+    let id = schedule.derive_id(schedule.get_slot(engine.get_cursor().timestamp_ms), &tag);
+    engine.insert_entry(Entry {
         reference: Some(order.reference.clone()),
         is_exact: true,
-        transfer: None,
-        network_number: tables.network_number,
-        id,
-        digest: order.payment.compute_digest(&id),
-        fingerprint: Some(order.payment.compute_fingerprint()),
-        field_digests: Some(order.payment.compute_field_digests()),
-        needs_proof: false,
-        settlement: None,
-        timestamp_ms: None,
-    })?;
-    if let Origin::File { created } = order.origin {
-        tables
-            .summary
-            .unfinished_rows
-            .insert(row_id..row_id + 1, created);
-    }
+        unfinished_file: order.origin.get_file_time(),
+        is_deferred: engine.is_deferring,
+        ..Entry::from_payment(engine.network_number, id, &order.payment)
+    });
     if order.is_repeat_allowed {
-        let digest = hash_interrupted_payment(tables, order);
-        tables.summary.interrupted_payments.remove(&digest);
+        let digest = hash_interrupted_payment(engine, order);
+        engine.summary.interrupted_payments.remove(&digest);
     }
     Ok(Decision::Send(Attempt {
         id,
@@ -167,8 +152,8 @@ pub fn record_attempt(tables: &mut Tables, order: &Order, decision: Decision) ->
 }
 
 /// Returns `None` for an attempt whose blocks were skipped, because it may be paid.
-pub fn find_state(tables: &mut Tables, reference: &Reference) -> Result<Option<ReferenceState>> {
-    let entry = match resolve_reference(tables, reference)? {
+pub fn find_state(engine: &mut Engine, reference: &Reference) -> Result<Option<ReferenceState>> {
+    let entry = match resolve_reference(engine, reference)? {
         Resolution::Found(entry, _) => entry,
         Resolution::OtherSpelling { other, .. } if is_ambiguous(&other) => {
             return Ok(Some(ReferenceState::Refused(Refusal::OtherSpelling(
@@ -186,10 +171,10 @@ pub fn find_state(tables: &mut Tables, reference: &Reference) -> Result<Option<R
         {
             return Ok(None);
         }
-        Resolution::OtherSpelling { other, .. } if has_competed(tables, &other, reference) => other,
+        Resolution::OtherSpelling { other, .. } if has_competed(&other, reference) => other,
         _ => return Ok(Some(ReferenceState::Absent)),
     };
-    Ok(match (check_network(tables, &entry), entry.settlement) {
+    Ok(match (check_network(engine, &entry), entry.settlement) {
         (Some(refusal), _) => Some(ReferenceState::Refused(refusal)),
         (None, Some(settlement)) => Some(ReferenceState::Paid(settlement)),
         (None, None) => (!entry.needs_proof).then_some(ReferenceState::Attempted),
@@ -198,20 +183,20 @@ pub fn find_state(tables: &mut Tables, reference: &Reference) -> Result<Option<R
 
 /// Decides an order whose reference has `entry`, and names an entry that came from the log.
 fn decide_repeat(
-    tables: &mut Tables,
+    engine: &mut Engine,
     order: &Order,
     entry: Entry,
     is_exact: bool,
 ) -> Result<Decision> {
-    if let Some(refusal) = check_network(tables, &entry) {
+    if let Some(refusal) = check_network(engine, &entry) {
         return Ok(Decision::Refused {
             refusal,
             is_final: true,
         });
     }
-    let refusal = check_contents(&entry, order).or_else(|| match order.origin {
-        Origin::File { created } => tables.describe_entry(&entry).check_repeated_row(created),
-        Origin::Program => None,
+    let refusal = check_contents(&entry, order).or_else(|| {
+        let created = order.origin.get_file_time()?;
+        engine.describe_entry(&entry).check_repeated_row(created)
     });
     if let Some(refusal) = refusal {
         let is_final = entry.settlement.is_some();
@@ -226,7 +211,7 @@ fn decide_repeat(
         }));
     };
     if entry.reference.is_none() {
-        name_entry(tables, entry, &order.reference, is_exact)?;
+        name_entry(engine, entry, &order.reference, is_exact);
     }
     Ok(Decision::Paid(settlement))
 }
@@ -252,8 +237,8 @@ fn refuse_unknown_spelling(entry: &Entry) -> Result<Refusal> {
 
 /// Sends an order under the id of `other`, the attempt of another spelling. The loser then has a
 /// tag of its own.
-fn compete_for_id(tables: &Tables, other: Entry) -> Decision {
-    let refusal = check_network(tables, &other);
+fn compete_for_id(engine: &Engine, other: Entry) -> Decision {
+    let refusal = check_network(engine, &other);
     if refusal.is_none() && get_tag(&other.id) == other.tag {
         return Decision::Send(Attempt {
             id: other.id,
@@ -269,9 +254,8 @@ fn compete_for_id(tables: &Tables, other: Entry) -> Decision {
 }
 
 /// Returns whether `reference` was sent under the id of `other`, and that id has no result.
-fn has_competed(tables: &Tables, other: &Entry, reference: &Reference) -> bool {
-    let attempts = tables.summary.competing_attempts.get(other.id.as_bytes());
-    other.settlement.is_none() && attempts.is_some_and(|it| it.contains_key(reference.as_str()))
+fn has_competed(other: &Entry, reference: &Reference) -> bool {
+    other.competitors.contains_key(reference.as_str())
 }
 
 /// An earlier release named a payment from the log after the first spelling that asked for it, so
@@ -280,29 +264,29 @@ fn is_ambiguous(entry: &Entry) -> bool {
     entry.reference.is_some() && !entry.is_exact
 }
 
-fn check_network(tables: &Tables, entry: &Entry) -> Option<Refusal> {
-    let network_id = tables.get_network(entry.network_number).id;
-    (entry.network_number != tables.network_number).then_some(match entry.settlement {
+fn check_network(engine: &Engine, entry: &Entry) -> Option<Refusal> {
+    let network_id = engine.get_network(entry.network_number).id;
+    (entry.network_number != engine.network_number).then_some(match entry.settlement {
         Some(_) => Refusal::PaidOnOtherNetwork(network_id),
         None => Refusal::UnknownOnOtherNetwork(network_id),
     })
 }
 
 /// Searches for a payment without a reference, of release 0.1.0, that a new reference may stand for.
-fn find_interrupted_payment(tables: &mut Tables, order: &Order) -> Result<Option<Refusal>> {
+fn find_interrupted_payment(engine: &mut Engine, order: &Order) -> Result<Option<Refusal>> {
     if order.is_repeat_allowed {
         return Ok(None);
     }
-    let interrupted = &tables.summary.interrupted_payments;
+    let interrupted = &engine.summary.interrupted_payments;
     if interrupted.is_empty() {
         return Ok(None);
     }
     let id = interrupted
-        .get(&hash_interrupted_payment(tables, order))
+        .get(&hash_interrupted_payment(engine, order))
         .copied();
     Ok((id.map(TransferId::from_bytes).transpose()?).map(Refusal::Interrupted))
 }
 
-fn hash_interrupted_payment(tables: &Tables, order: &Order) -> [u8; 12] {
-    truncate_digest(order.payment.hash_contents(&tables.account.network.id.0))
+fn hash_interrupted_payment(engine: &Engine, order: &Order) -> [u8; 12] {
+    truncate_digest(order.payment.hash_contents(&engine.account.network.id.0))
 }

@@ -7,8 +7,8 @@ use anyhow::Result;
 use tokio::time::Instant;
 
 use crate::decision::{Decision, record_attempt};
+use crate::engine::{Engine, HistoryMark, HistoryScan};
 use crate::file_rule::FileRule;
-use crate::state_file::{HistoryScan, Tables};
 use crate::{Order, Payer, PaymentStatus, StateFile, Timestamp, UnknownResult};
 
 /// Rows that are recorded, signed and sent together.
@@ -50,32 +50,41 @@ impl Chunk {
 /// therefore not pay a rewriting of the file between its check and its payment.
 pub(crate) struct FileGuard {
     rule: FileRule,
-    /// The first row of the state file that `rule` has not seen.
-    next_row_id: u64,
+    /// `rule` has seen the earlier entries.
+    mark: HistoryMark,
 }
 
 impl FileGuard {
+    /// Brings the rule up to date, and runs `job`, which may add only attempts of this file.
+    pub fn run_with_current_rule<T>(
+        &mut self,
+        engine: &mut Engine,
+        job: impl FnOnce(&mut Self, &mut Engine) -> Result<T>,
+    ) -> Result<T> {
+        engine.visit_new_payments(self.mark, |payment| self.rule.add_payment(payment))?;
+        let value = job(self, engine)?;
+        self.mark = engine.get_history_mark();
+        Ok(value)
+    }
+
     /// Like [`record_attempt`], but refuses a new row that breaks the rule by now.
     pub fn record_attempt(
         &mut self,
-        tables: &mut Tables,
+        engine: &mut Engine,
         row: &Order,
         decision: Decision,
     ) -> Result<Decision> {
         let Decision::New(tag) = decision else {
-            return record_attempt(tables, row, decision);
+            return record_attempt(engine, row, decision);
         };
-        tables.visit_new_payments(self.next_row_id, |payment| self.rule.add_payment(payment))?;
         self.rule.add_row_tag(tag);
-        let decision = match self.rule.check_unpaid_row(row) {
-            Some(refusal) => Decision::Refused {
+        match self.rule.check_unpaid_row(row) {
+            Some(refusal) => Ok(Decision::Refused {
                 refusal,
                 is_final: false,
-            },
-            None => record_attempt(tables, row, decision)?,
-        };
-        self.next_row_id = tables.get_next_row_id();
-        Ok(decision)
+            }),
+            None => record_attempt(engine, row, decision),
+        }
     }
 }
 
@@ -129,7 +138,7 @@ impl<'a> FilePayment<'a> {
                 HashSet::from_iter(row_tags),
                 checked.iter().flat_map(Chunk::iter_open_orders),
             ),
-            next_row_id: state_file.execute(|it| Ok(it.get_next_row_id())).await?,
+            mark: state_file.query(|it| Ok(it.get_history_mark())).await?,
         };
         let mut file = Self {
             payer,
@@ -168,15 +177,12 @@ impl<'a> FilePayment<'a> {
     /// Records that every row is paid, so that a later file may have equal rows.
     pub async fn finish_file(&self) -> Result<()> {
         for state_file in self.payer.iter_state_files() {
-            let mut next_row_id = Some(0);
-            while let Some(row_id) = next_row_id {
-                let guard = self.guard.clone();
-                let job = state_file.execute(move |tables| {
-                    let rule = &guard.lock_guard().rule;
-                    tables.finish_file_rows(row_id, |id| rule.lists_id(id))
-                });
-                next_row_id = job.await?;
-            }
+            let guard = self.guard.clone();
+            let job = state_file.execute(move |engine| {
+                let rule = &guard.lock_guard().rule;
+                engine.finish_file_rows(|id| rule.lists_id(id))
+            });
+            job.await?;
         }
         Ok(())
     }
@@ -201,14 +207,14 @@ impl<'a> FilePayment<'a> {
         Ok(())
     }
 
-    /// Each page has its own transaction, so that a long history delays no other process.
+    /// Each page has its own transaction, so that a long history keeps no old version of the file.
     async fn scan_history(&self, state_file: &StateFile, created: Timestamp) -> Result<()> {
-        let mut next_page = Some(HistoryScan::new(state_file.get_network(), created));
+        let mut next_page = Some(HistoryScan::Since(created));
         while let Some(scan) = next_page {
             let guard = self.guard.clone();
-            let job = state_file.execute(move |tables| {
+            let job = state_file.query(move |engine| {
                 let rule = &mut guard.lock_guard().rule;
-                tables.visit_history_page(scan, |payment| rule.add_payment(payment))
+                engine.visit_history_page(scan, |payment| rule.add_payment(payment))
             });
             next_page = job.await?;
         }

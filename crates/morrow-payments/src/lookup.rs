@@ -28,8 +28,7 @@ pub async fn look_up_reference<'a>(
         }
     }
     // A hostile source can withhold the time of the cursor's block, so the local clock counts too.
-    let job =
-        (own_log.state_file).execute(|it| Ok(it.find_passed_cutover(Timestamp(get_unix_ms()))));
+    let job = (own_log.state_file).query(|it| Ok(it.find_passed_cutover(Timestamp(get_unix_ms()))));
     if let Some(cutover) = job.await? {
         bail!(
             "reference {reference} may or may not be paid: {}",
@@ -43,7 +42,7 @@ async fn look_up_in_log(log: &LogReader, reference: &Reference) -> Result<Refere
     let read_state = || {
         let reference = reference.clone();
         log.state_file
-            .execute(move |tables| find_state(tables, &reference))
+            .query(move |engine| find_state(engine, &reference))
     };
     if let Some(state @ ReferenceState::Paid(_)) = read_state().await? {
         let check = timeout(MAX_FRESHNESS_WAIT, log.check_recorded_payments());

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::file_payment::SharedFileGuard;
 use crate::log::{LogReader, Progress, find_first_height};
 use crate::run::{Pass, PaymentRun, PredecessorLog};
+use crate::state_file::Durability;
 use crate::submissions::Submissions;
 use crate::{
     Conflict, Order, Origin, Payment, PaymentPolicy, PaymentStatus, Predecessor, Reference,
@@ -30,7 +31,7 @@ const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 pub struct PayerConfig {
     /// The limit on a payment's waits for the network. The default is the client's default timeout.
     pub timeout: Option<Duration>,
-    /// Which receipts the record keeps, at about 1 KB each, so that they outlast pruning. It also
+    /// Which receipts the record keeps, at about 150 bytes each in a large batch, so that they outlast pruning. It also
     /// keeps those of another copy's payments, unless [`StateFile::set_receipt_storage`] has disabled that.
     pub stored_receipts: StoredReceipts,
 }
@@ -239,7 +240,7 @@ impl Payer {
             .find(is_sender)
             .unwrap_or(&self.log.state_file);
         let receipt = match state_file
-            .execute(move |it| it.get_receipt(settlement))
+            .query(move |it| it.get_receipt(settlement))
             .await?
         {
             Some(stored) if stored.has_valid_checksum => return Ok(stored.receipt),
@@ -248,7 +249,10 @@ impl Payer {
         };
         if self.stores_receipts {
             let receipt = receipt.clone();
-            drop(state_file.execute(move |tables| tables.put_receipt(&receipt)));
+            drop(state_file.submit_job(Durability::Deferred, move |engine| {
+                engine.put_receipt(&receipt);
+                Ok(())
+            }));
         }
         Ok(receipt)
     }
@@ -354,7 +358,7 @@ impl Payer {
         let state_file = &self.log.state_file;
         let next_height = state_file.get_next_height().await?;
         let height = find_first_height(&self.log.client, next_height).await?;
-        state_file.execute(move |it| it.skip_blocks(height)).await?;
+        state_file.skip_blocks(height).await?;
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));
         }

@@ -48,6 +48,16 @@ pub enum Origin {
     },
 }
 
+impl Origin {
+    /// Returns the creation time of a row's file.
+    pub(crate) fn get_file_time(self) -> Option<Timestamp> {
+        match self {
+            Self::File { created } => Some(created),
+            Self::Program => None,
+        }
+    }
+}
+
 /// Some of a payment's fields. In JSON it is an array of their names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FieldSet([bool; 4]);

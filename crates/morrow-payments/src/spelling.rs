@@ -7,8 +7,8 @@
 use anyhow::Result;
 
 use crate::Reference;
+use crate::engine::{Engine, Entry, IndexKey};
 use crate::id::Tag;
-use crate::state_file::{Entry, KeyPrefix, Tables};
 
 pub enum Resolution {
     /// No spelling of the reference has an entry. This is the shared tag.
@@ -21,24 +21,23 @@ pub enum Resolution {
     UnknownSpelling(Entry),
 }
 
-pub fn resolve_reference(tables: &mut Tables, reference: &Reference) -> Result<Resolution> {
-    let tag_key = &tables.account.tag_key;
+pub fn resolve_reference(engine: &mut Engine, reference: &Reference) -> Result<Resolution> {
     let normalized = reference.normalize();
-    let shared_tag = tag_key.derive_tag(&normalized);
-    let mut shared = tables.get_entry(&shared_tag)?;
-    let is_exact = (shared.as_ref()).is_some_and(|it| has_exact_spelling(tables, it, reference));
-    let network_number = tables.network_number;
+    let shared_tag = engine.account.tag_key.derive_tag(&normalized);
+    let mut shared = engine.get_entry(&shared_tag)?;
+    let is_exact = (shared.as_ref()).is_some_and(|it| has_exact_spelling(engine, it, reference));
+    let network_number = engine.network_number;
     if let Some(entry) = shared.take_if(|it| is_exact && it.network_number == network_number) {
         return Ok(Resolution::Found(entry, true));
     }
     // These outlive the entry of the shared tag, which may be an attempt that expires.
-    let mut entries = list_random_id_entries(tables, &normalized)?;
+    let mut entries = list_random_id_entries(engine, &normalized)?;
     entries.extend(shared.filter(|entry| !entry.has_random_id()));
     if entries.is_empty() {
         return Ok(Resolution::Unused(shared_tag));
     }
-    let own_tag = tag_key.derive_spelling_tag(reference);
-    if let Some(entry) = tables.get_entry(&own_tag)? {
+    let own_tag = engine.account.tag_key.derive_spelling_tag(reference);
+    if let Some(entry) = engine.get_entry(&own_tag)? {
         return Ok(Resolution::Found(entry, true));
     }
     // A payment decides before an attempt, and then this network before another.
@@ -53,7 +52,7 @@ pub fn resolve_reference(tables: &mut Tables, reference: &Reference) -> Result<R
         return Ok(Resolution::Found(entry.clone(), is_signed(entry)));
     }
     let is_unknown = |it: &&Entry| {
-        it.reference.is_none() && (it.transfer.is_none() || is_signed_for(tables, it, None))
+        it.reference.is_none() && (it.transfer.is_none() || is_signed_for(engine, it, None))
     };
     Ok(match entries.iter().find(is_unknown) {
         Some(entry) => Resolution::UnknownSpelling(entry.clone()),
@@ -65,33 +64,26 @@ pub fn resolve_reference(tables: &mut Tables, reference: &Reference) -> Result<R
 }
 
 /// Gives `reference` to a payment that was known only from the log.
-pub fn name_entry(
-    tables: &mut Tables,
-    entry: Entry,
-    reference: &Reference,
-    is_exact: bool,
-) -> Result<()> {
-    tables.replace_entry(entry, |entry| {
+pub fn name_entry(engine: &mut Engine, entry: Entry, reference: &Reference, is_exact: bool) {
+    engine.replace_entry(entry, |entry| {
         entry.reference = Some(reference.clone());
         (entry.is_exact, entry.transfer) = (is_exact, None);
-    })
+    });
 }
 
 /// Formats 1 and 2 have one entry for each spelling and network.
-fn list_random_id_entries(tables: &mut Tables, normalized: &str) -> Result<Vec<Entry>> {
-    let entries = tables.iter_entries(KeyPrefix::from_normalized_reference(normalized));
-    let mut entries = entries.collect::<Result<Vec<_>>>()?;
-    entries.retain(|entry| {
-        entry.has_random_id()
-            && (entry.reference.as_ref()).is_some_and(|it| it.normalize() == normalized)
-    });
+fn list_random_id_entries(engine: &mut Engine, normalized: &str) -> Result<Vec<Entry>> {
+    let mut entries =
+        engine.list_random_id_entries(|| IndexKey::from_normalized_reference(normalized))?;
+    entries
+        .retain(|entry| (entry.reference.as_ref()).is_some_and(|it| it.normalize() == normalized));
     Ok(entries)
 }
 
-fn has_exact_spelling(tables: &Tables, entry: &Entry, reference: &Reference) -> bool {
+fn has_exact_spelling(engine: &Engine, entry: &Entry, reference: &Reference) -> bool {
     match &entry.reference {
         Some(spelling) => entry.is_exact && spelling == reference,
-        None => is_signed_for(tables, entry, Some(reference)),
+        None => is_signed_for(engine, entry, Some(reference)),
     }
 }
 
@@ -100,10 +92,10 @@ fn has_trimmed_spelling(entry: &Entry, reference: &Reference) -> bool {
     (entry.reference.as_ref()).is_some_and(|it| it.as_str().trim() == reference.as_str().trim())
 }
 
-fn is_signed_for(tables: &Tables, entry: &Entry, reference: Option<&Reference>) -> bool {
-    let network_id = tables.get_network(entry.network_number).id;
+fn is_signed_for(engine: &Engine, entry: &Entry, reference: Option<&Reference>) -> bool {
+    let network_id = engine.get_network(entry.network_number).id;
     (entry.transfer.as_ref()).is_some_and(|it| {
-        tables
+        engine
             .account
             .is_signed_for(it.to_ref(), network_id, reference)
     })

@@ -12,7 +12,8 @@ pub fn hash_leaf(bytes: &[u8]) -> Digest {
     hash_parts(&[&[0], bytes])
 }
 
-fn hash_node(left: &Digest, right: &Digest) -> Digest {
+/// Hashes an inner node.
+pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
     hash_parts(&[&[1], &left.0, &right.0])
 }
 

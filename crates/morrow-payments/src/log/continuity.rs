@@ -7,7 +7,8 @@ use morrow_types::Height;
 
 use super::source::LogSource;
 use crate::StateFile;
-use crate::state_file::{TransactionError, UnconfirmedCursor};
+use crate::engine::errors::UnconfirmedCursor;
+use crate::state_file::TransactionError;
 
 /// Fails unless the log still has the last block and the last transfer that `state_file` has read.
 pub async fn check_continuity(client: &impl LogSource, state_file: &StateFile) -> Result<()> {
@@ -19,7 +20,7 @@ async fn compare_with_log(
     client: &impl LogSource,
     state_file: &StateFile,
 ) -> Result<Result<(), UnconfirmedCursor>> {
-    let cursor = state_file.execute(|it| Ok(it.get_cursor().clone())).await?;
+    let cursor = state_file.query(|it| Ok(it.get_cursor().clone())).await?;
     let (next_height, anchors) = (cursor.next_height, &cursor.anchors);
     let read_height = next_height.minus(1).max(anchors.last_transfer_height);
     if read_height == Height(0) {
@@ -32,8 +33,8 @@ async fn compare_with_log(
     for &(height, timestamp_ms) in &anchors.imported_blocks {
         compare_block(client, state_file, height).await?;
         // From now on, a loss of this block is also one of the last transfer.
-        let removal = state_file.execute(move |tables| {
-            let blocks = &mut tables.get_cursor().anchors.imported_blocks;
+        let removal = state_file.execute(move |engine| {
+            let blocks = &mut engine.get_cursor().anchors.imported_blocks;
             Ok(blocks.remove(&(height, timestamp_ms)))
         });
         removal.await?;

@@ -13,6 +13,8 @@ use super::continuity::{check_continuity, is_refusal};
 use super::pruning::check_pruned;
 use super::{Failure, Head, MAX_UNCHECKED_GAP, Progress};
 use crate::StateFile;
+use crate::engine::{Change, Engine, LogPage};
+use crate::state_file::Durability;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The same after a failure that only the user can end.
@@ -114,6 +116,10 @@ impl LogFollower {
                 (self.next, self.advanced_at, self.latest_height) = (None, None, None);
                 let needs_user = error.is::<BlockUnavailable>() || is_refusal(&error);
                 let message = format!("{error:#}").into();
+                if needs_user {
+                    // The user may now skip blocks. If this fails, the mark prevents that.
+                    drop(self.state_file.execute(Engine::remove_service_mark).await);
+                }
                 // Only a committed page shows that the user has acted, so an outage must not
                 // replace a failure that blocks payments and lookups.
                 if needs_user || !self.progress.borrow().needs_user() {
@@ -277,23 +283,33 @@ impl LogFollower {
             None => drop(self.fetch_latest_height().await?),
         }
         let verifier = self.client.get_verifier().clone();
-        let commit = self.state_file.execute(move |tables| {
-            tables.synchronize_trust(&verifier)?;
-            for receipt in &receipts {
-                tables.settle_logged_transfer(receipt, stores_receipts)?;
-            }
-            tables.advance_cursor(
-                start.height,
-                end.height,
-                header.map_or(0, |it| it.timestamp_ms),
-            )?;
-            header.inspect(|it| tables.get_cursor().record_last_block(it));
-            Ok((
-                tables.get_cursor().next_height,
-                tables.find_blocking_condition()?,
-            ))
-        });
-        let (next_height, blocking_condition) = commit.await?;
+        let page = LogPage {
+            first_height: start.height,
+            next_height: end.height,
+            receipts,
+            header,
+            stores_receipts,
+        };
+        let end_of_log =
+            later_header.filter(|it| matches!(is_latest, Ok(true)) && self.is_recent(it));
+        let job = self
+            .state_file
+            .submit_job(Durability::Deferred, move |engine| {
+                engine.apply_change(Change::Trust(verifier))?;
+                engine.apply_change(Change::Page(page.into()))?;
+                if let Some(header) = end_of_log {
+                    engine.apply_change(Change::EndOfLog(header.timestamp_ms))?;
+                }
+                Ok((
+                    engine.get_cursor().next_height,
+                    engine.find_blocking_condition()?,
+                    engine.needs_service_mark(),
+                ))
+            });
+        let (next_height, blocking_condition, needs_mark) = job.await?;
+        if needs_mark && blocking_condition.is_none() && matches!(is_latest, Ok(true)) {
+            self.state_file.execute(Engine::add_service_mark).await?;
+        }
         // The checks of this page must not use up the lifetime of its height.
         if let Some((_, time)) = self.latest_height.as_mut().filter(|it| it.1 >= received_at) {
             *time = Instant::now();
@@ -407,7 +423,7 @@ async fn wait_until_cursor_passes(state_file: &StateFile, height: Height) -> Res
 }
 
 async fn read_cursor(state_file: &StateFile) -> Result<LogPosition> {
-    let height = state_file.execute(|tables| Ok(tables.get_cursor().next_height));
+    let height = state_file.get_next_height();
     Ok(LogPosition::from_height(height.await?))
 }
 

@@ -113,25 +113,25 @@ impl<'a> LogImport<'a> {
         self.state_file.check_headers(headers).await?;
         let transfers = std::mem::take(&mut self.transfers);
         let previous_anchor = self.anchor;
-        let commit = self.state_file.execute(move |tables| {
-            tables
+        let commit = self.state_file.execute(move |engine| {
+            engine
                 .get_cursor()
                 .trust_archived_blocks(first.height, last.height);
             let mut anchor = previous_anchor;
-            let cursor = tables.get_cursor();
+            let cursor = engine.get_cursor();
             if !transfers.is_empty()
                 && first.height > cursor.next_height.max(cursor.anchors.last_transfer_height)
             {
                 cursor.anchors.retain_last_transfer();
             }
             for receipt in &transfers {
-                if tables.settle_logged_transfer(receipt, false)? {
+                if engine.settle_logged_transfer(receipt, false)? {
                     let header = &receipt.certified.header;
                     anchor = Some((header.height, header.timestamp_ms));
                 }
             }
-            tables.advance_cursor(first.height, last.height.plus(1), last.timestamp_ms)?;
-            let cursor = tables.get_cursor();
+            engine.advance_cursor(first.height, last.height.plus(1), last.timestamp_ms)?;
+            let cursor = engine.get_cursor();
             cursor.record_last_block(&last);
             // The blocks are linked, so the cursor or the last payment stands for the earlier ones.
             let anchor = anchor.filter(|_| cursor.next_height != last.height.plus(1));

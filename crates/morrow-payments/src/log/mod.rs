@@ -23,6 +23,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::engine::Change;
 use crate::{StateFile, Timestamp};
 
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
@@ -91,7 +92,7 @@ impl LogReader {
         stores_receipts: bool,
     ) -> Self {
         // The job precedes every decision. If it fails, so do they, or the follower's next commit.
-        drop(state_file.synchronize_trust(client.get_verifier().clone()));
+        drop(state_file.apply_change(Change::Trust(client.get_verifier().clone())));
         Self {
             quorum_reader: QuorumReader::new(client.clone()),
             client,

@@ -1,4 +1,4 @@
-//! Decides a run's open orders in one transaction of a state file.
+//! Decides a run's open orders in one job of a state file.
 
 use std::sync::{Arc, Weak};
 
@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use morrow_types::Receipt;
 
 use crate::decision::{Decision, decide_order, record_attempt};
-use crate::file_payment::SharedFileGuard;
-use crate::state_file::Tables;
+use crate::engine::Engine;
+use crate::file_payment::{FileGuard, SharedFileGuard};
+use crate::state_file::Durability;
 use crate::{Order, PaymentPolicy, StateFile, Timestamp, UnknownResult};
 
 /// What a pass over the open orders may conclude.
@@ -46,56 +47,65 @@ impl PassInput {
         // The job holds this weakly, so a cancelled call frees its orders and ends the job.
         let input = Arc::new(self);
         let weak_input = Arc::downgrade(&input);
-        let job =
-            state_file.execute(|tables| tables.run_cancellable(|it| decide_all(it, weak_input)));
-        job.await?.context("the job was cancelled")
-    }
-
-    fn record_attempt(
-        &self,
-        tables: &mut Tables,
-        order: &Order,
-        decision: Decision,
-    ) -> Result<Decision> {
-        match &self.file_guard {
-            Some(guard) => guard.lock_guard().record_attempt(tables, order, decision),
-            None => record_attempt(tables, order, decision),
-        }
+        let job = |engine: &mut Engine| engine.run_cancellable(|it| run_job(it, weak_input));
+        // The rule for files needs the attempts that are in flight after a crash.
+        let durability = match (input.pass, &input.file_guard) {
+            (Pass::Send, Some(_)) => Durability::Required,
+            (Pass::Send, None) => Durability::DeferredInService,
+            _ => Durability::Optional,
+        };
+        (state_file.submit_job(durability, job).await?).context("the job was cancelled")
     }
 }
 
 /// Returns `None` once the caller has dropped `input`.
-fn decide_all(tables: &mut Tables, input: Weak<PassInput>) -> Result<Option<PassOutput>> {
+fn run_job(engine: &mut Engine, input: Weak<PassInput>) -> Result<Option<PassOutput>> {
     let Some(input) = input.upgrade() else {
         return Ok(None);
     };
+    match &input.file_guard {
+        Some(guard) => (guard.lock_guard()).run_with_current_rule(engine, |guard, engine| {
+            decide_all(engine, &input, Some(guard))
+        }),
+        None => decide_all(engine, &input, None),
+    }
+}
+
+fn decide_all(
+    engine: &mut Engine,
+    input: &Arc<PassInput>,
+    mut file_guard: Option<&mut FileGuard>,
+) -> Result<Option<PassOutput>> {
     let mut output = PassOutput::default();
     if input.pass == Pass::Send {
         // The follower reports a blocking condition only after the commit that has moved the cursor.
-        let condition = tables.find_blocking_condition()?;
+        let condition = engine.find_blocking_condition()?;
         output.blocking_cause = condition.map(|it| UnknownResult::Blocked(it.to_string()));
     }
     if input.pass != Pass::Offline
         && input.policy.is_some()
-        && let Some(cutover) = tables.find_passed_cutover(Timestamp(0))
+        && let Some(cutover) = engine.find_passed_cutover(Timestamp(0))
     {
         output.blocking_cause = Some(UnknownResult::KeyRetired(cutover));
     }
     for &index in &input.indexes {
-        if Arc::strong_count(&input) == 1 {
+        if Arc::strong_count(input) == 1 {
             return Ok(None);
         }
         let order = &input.orders[index];
-        let mut decision = decide_order(tables, order)?;
+        let mut decision = decide_order(engine, order)?;
         if let Some(policy) = &input.policy {
             decision = decision.apply_policy(order, policy);
         }
         if input.pass == Pass::Send && output.blocking_cause.is_none() {
-            decision = input.record_attempt(tables, order, decision)?;
+            decision = match &mut file_guard {
+                Some(guard) => guard.record_attempt(engine, order, decision)?,
+                None => record_attempt(engine, order, decision)?,
+            };
         }
         if let Decision::Paid(settlement) = decision
             && input.returns_receipts
-            && let Some(stored) = tables.get_receipt(settlement)?
+            && let Some(stored) = engine.get_receipt(settlement)?
             && stored.has_valid_checksum
         {
             output.receipts.push((index, stored.receipt));

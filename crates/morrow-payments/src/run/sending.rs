@@ -9,19 +9,13 @@ use tokio::time::Instant;
 
 use super::PaymentRun;
 use crate::decision::Attempt;
+use crate::engine::{Change, Outcomes};
 use crate::log::Progress;
-use crate::state_file::Tables;
+use crate::state_file::Durability;
 use crate::{PaymentStatus, UnknownResult};
 
 /// For fewer, waking a thread costs more processor time than the signatures.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
-
-/// The outcomes that the state file must learn.
-#[derive(Default)]
-struct Outcomes {
-    receipts: Vec<Receipt>,
-    expired_ids: Vec<TransferId>,
-}
 
 impl PaymentRun<'_> {
     /// Sends the attempt of each open order. An order stays open if its id has expired, if another
@@ -32,11 +26,10 @@ impl PaymentRun<'_> {
             return Ok(());
         }
         let (log, transfers) = (self.log, self.sign_attempts().await?);
-        let recorded = transfers
-            .iter()
-            .filter(|(index, _)| self.attempts[index].is_recorded);
-        let in_flight =
-            (log.state_file.account).mark_in_flight(recorded.map(|(_, it)| it.to_ref()));
+        let exact = (transfers.iter())
+            .filter(|(index, _)| self.attempts[index].is_exact)
+            .map(|(index, it)| (it.to_ref(), &self.orders[*index].reference));
+        let in_flight = log.state_file.account.mark_in_flight(exact);
         let mut receiver = self.start_submissions(transfers).await;
         // Once the record is past the ids' range, it knows each result without a validator's word.
         let get_end_ms = |index| match self.attempts[&index] {
@@ -62,20 +55,18 @@ impl PaymentRun<'_> {
         for index in self.list_open_indexes().into_iter().filter(|_| is_late) {
             self.report_unknown(index, UnknownCause::NoAnswer);
         }
-        let stores_receipts = self.stores_receipts;
-        let commit = log.state_file.execute(move |tables: &mut Tables| {
-            let _in_flight = in_flight;
-            for receipt in &outcomes.receipts {
-                tables.settle_transfer(receipt, stores_receipts)?;
-            }
-            (outcomes.expired_ids.into_iter()).try_for_each(|id| tables.remove_attempt_by_id(id))
-        });
-        // A caller that gets the receipts needs no commit: after a crash the log supplies them.
-        if self.receipts.is_empty() {
-            commit.await
-        } else {
-            Ok(())
+        outcomes.stores_receipts = self.stores_receipts;
+        let job = log
+            .state_file
+            .submit_job(Durability::Deferred, move |engine| {
+                let _in_flight = in_flight;
+                engine.apply_change(Change::Outcomes(outcomes))
+            });
+        // An open order is decided by these outcomes. After a crash the log supplies them.
+        if self.has_open_orders() {
+            job.await?;
         }
+        Ok(())
     }
 
     async fn sign_attempts(&self) -> Result<Vec<(usize, Transfer)>> {

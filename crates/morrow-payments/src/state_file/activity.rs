@@ -1,13 +1,13 @@
-//! What the state file's thread is doing, so that a service can name the cause of a delay.
+//! What the state file's writer is doing, so that a service can name the cause of a delay.
 
 use std::time::{Duration, Instant};
 
 use rusqlite::ErrorCode;
 
-use crate::UnreadyCause;
+use crate::engine::Engine;
+use crate::{Timestamp, UnreadyCause};
 
-/// Above the time for which a suspended command can hold the lock, and below that after which the
-/// latest block counts as old.
+/// Below the time after which the latest block counts as old.
 const MAX_STEP_DURATION: Duration = Duration::from_secs(4);
 /// On a full disk a large transaction fails while small ones still succeed.
 const RECENT_FAILURE_DURATION: Duration = Duration::from_secs(10);
@@ -27,6 +27,10 @@ pub struct Activity {
     failed_at: Option<Instant>,
     /// Whether the cursor has reached the key's cutover.
     pub is_retired: bool,
+    /// Whether payments wait for no commit.
+    pub defers_attempts: bool,
+    /// Whether the latest commit that got the write lock has failed.
+    is_failing: bool,
 }
 
 impl Activity {
@@ -36,23 +40,33 @@ impl Activity {
         }
     }
 
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
+    }
+
+    pub fn record_engine(&mut self, engine: &Engine) {
+        self.is_retired = engine.find_passed_cutover(Timestamp(0)).is_some();
+    }
+
     pub fn record_lock(&mut self) {
         self.step = Step::Writing(Instant::now());
     }
 
     pub fn record_end(&mut self, error: Option<&anyhow::Error>) {
         if !error.is_some_and(is_lock_timeout) {
-            self.step = Step::Idle;
+            (self.step, self.is_failing) = (Step::Idle, error.is_some());
             self.failed_at = error.map(|_| Instant::now()).or(self.failed_at);
         }
     }
 
     pub fn find_unready_cause(&self) -> Option<UnreadyCause> {
+        let delays_payments =
+            |start: Instant| !self.defers_attempts && start.elapsed() > MAX_STEP_DURATION;
         match self.step {
-            Step::WaitingForLock(start) if start.elapsed() > MAX_STEP_DURATION => {
+            Step::WaitingForLock(start) if delays_payments(start) => {
                 Some(UnreadyCause::WriteLocked)
             }
-            Step::Writing(start) if start.elapsed() > MAX_STEP_DURATION => {
+            Step::Writing(start) if delays_payments(start) => {
                 Some(UnreadyCause::TransactionStalled)
             }
             _ => (self

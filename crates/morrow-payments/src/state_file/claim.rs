@@ -17,13 +17,10 @@ use morrow_types::encode;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc::{F_RDLCK, F_UNLCK, F_WRLCK, SEEK_SET, c_int, flock};
 
-use super::suspension::{is_command, run_without_suspension};
 use crate::payment::truncate_digest;
 
 /// Far above the bytes that SQLite locks.
 const PATH_BYTES: Range<i64> = 1 << 61..1 << 62;
-/// Locked by each user that is not a command.
-const SERVICE_BYTE: Range<i64> = PATH_BYTES.end..PATH_BYTES.end + 1;
 
 /// The device and the inode.
 type FileId = (u64, u64);
@@ -59,23 +56,12 @@ impl InodeClaim {
         claim.check_other_paths(offset)?;
         claim.set_lock(F_RDLCK, offset..offset + 1)?;
         claim.check_other_paths(offset)?;
-        if !is_command() {
-            claim.set_lock(F_RDLCK, SERVICE_BYTE)?;
-        }
         Ok(claim)
     }
 
     /// Returns a descriptor from which the database can be read without SQLite.
     pub fn get_descriptor(&self) -> &File {
         self.descriptor.as_ref().expect("the claim is not dropped")
-    }
-
-    /// Runs `write`, which holds one of SQLite's exclusive locks, so that it cannot block a service for long.
-    pub fn guard_write<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
-        if !is_command() {
-            return write();
-        }
-        run_without_suspension(self.is_locked_by_other(SERVICE_BYTE)?, write)
     }
 
     fn open_descriptor(path: &Path) -> Result<Self> {
@@ -115,7 +101,7 @@ impl InodeClaim {
 impl Drop for InodeClaim {
     fn drop(&mut self) {
         // After a failure the locks end with the descriptor.
-        let _ = self.set_lock(F_UNLCK, PATH_BYTES.start..SERVICE_BYTE.end);
+        let _ = self.set_lock(F_UNLCK, PATH_BYTES);
         let mut open_files = lock_open_files();
         let open_file = open_files.entry(self.id).or_default();
         open_file.unused_descriptors.extend(self.descriptor.take());

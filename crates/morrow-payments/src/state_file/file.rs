@@ -9,19 +9,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use morrow_crypto::PublicKey;
+use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use tempfile::NamedTempFile;
 
 use super::activity::is_lock_timeout;
-use super::checkpointer::{Checkpointer, run_checkpoint};
 use super::claim::InodeClaim;
-use super::damage::{Damaged, classify_error};
-use super::index::Index;
+use super::damage::classify_error;
 use super::lock_file::{Header, LockFile};
-use super::summary::Summary;
-use super::{Tables, migration};
+use super::migration;
+use super::session::Session;
+use super::suspension::run_without_suspension;
 use crate::account::Account;
+use crate::engine::Engine;
+use crate::engine::errors::Damaged;
+use crate::engine::summary::Summary;
+use crate::store::{self, StoreReader};
 
 /// Versions 1 and 2 are JSON lines. Version 3 has no checksums, and versions 4 and 5 have no block times.
 const FORMAT_VERSION: u32 = 6;
@@ -32,9 +35,8 @@ const OPEN_APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(5);
 const CACHE_KIB: i64 = 32 * 1024;
-/// Under steady writes the [`Checkpointer`] never reaches the end of the log, which could then not
-/// start again. A commit copies the rest once the log has this many pages.
-const MAX_WAL_PAGES: u32 = 32_768;
+/// A commit copies the write-ahead log into the database once it has this many pages.
+const MAX_WAL_PAGES: u32 = 4096;
 /// A long reader makes the write-ahead log grow. It is truncated to this size afterwards.
 const MAX_IDLE_WAL_BYTES: i64 = 256 << 20;
 const STATEMENT_CACHE_CAPACITY: usize = 64;
@@ -42,11 +44,11 @@ pub(super) const RANDOM_SUFFIX_LENGTH: usize = 6;
 
 pub struct Database {
     connection: Connection,
-    index: Index,
-    checkpointer: Option<Checkpointer>,
+    /// It has a connection of its own, so that no read waits for a write.
+    session: Arc<Mutex<Session>>,
     /// Closing the connections deletes the log, which must not reappear beside a restored file.
     _directory: SyncOnDrop,
-    claim: Arc<InodeClaim>,
+    _claim: InodeClaim,
     lock_file: LockFile,
 }
 
@@ -64,29 +66,25 @@ pub(super) fn build_database(
     path: &Path,
     prefix: &OsStr,
     summary: &Summary,
-    fill: impl FnOnce(&Connection) -> Result<()>,
+    fill: impl FnOnce(&StoreReader) -> Result<()>,
 ) -> Result<NamedTempFile> {
     // A temporary file has mode 0600, and SQLite gives its other files the mode of the database.
     let file = tempfile::Builder::new()
         .prefix(prefix)
         .rand_bytes(RANDOM_SUFFIX_LENGTH)
         .tempfile_in(std::path::absolute(path)?.with_file_name(""))?;
-    let mut connection = connect(file.path())?;
-    let transaction = connection.transaction()?;
-    create_tables(&transaction, summary)?;
-    fill(&transaction)?;
-    transaction.commit()?;
+    let reader = StoreReader::new(connect(file.path())?, summary.sender);
+    reader.lock_connection().execute_batch("BEGIN")?;
+    create_tables(&reader.lock_connection(), summary)?;
+    fill(&reader)?;
+    reader.lock_connection().execute_batch("COMMIT")?;
     Ok(file)
 }
 
 pub(super) fn create_tables(connection: &Connection, summary: &Summary) -> Result<()> {
     connection.pragma_update(None, "application_id", APPLICATION_ID)?;
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
-    connection.execute_batch(include_str!("schema.sql"))?;
-    connection.execute_batch(include_str!("payments.sql"))?;
-    connection.execute_batch(include_str!("lost_payments.sql"))?;
-    connection.execute("INSERT INTO account VALUES (x'', 0, 0)", ())?;
-    summary.write_row(connection)
+    store::create_tables(connection, summary)
 }
 
 /// Creates an empty record. Fails if `path` exists.
@@ -101,7 +99,7 @@ pub fn sync_parent_directory(path: &Path) -> Result<()> {
 }
 
 impl Database {
-    pub fn open(path: &Path, account: &Account, is_adopted: bool) -> Result<Self> {
+    pub fn open(path: &Path, account: &Arc<Account>, is_adopted: bool) -> Result<Self> {
         if !path.try_exists()? {
             ensure!(
                 is_adopted,
@@ -136,76 +134,75 @@ impl Database {
             version <= FORMAT_VERSION,
             "its format version is {version}, expected at most {FORMAT_VERSION}"
         );
+        let directory = SyncOnDrop(File::open(real_path.with_file_name(""))?);
+        enable_write_ahead_log(&connection)?;
+        if is_alone {
+            let stamp = lock_file.add_stamp(&Header::read_from(claim.get_descriptor())?)?;
+            stamp_and_convert(&real_path, account, version, stamp)?;
+            if run_checkpoint(&connection) {
+                lock_file.confirm_stamp(stamp)?;
+            }
+        }
         let mut file = Self {
+            session: Arc::new(Mutex::new(Session::open(
+                connect(&real_path)?,
+                account.clone(),
+            )?)),
             connection,
-            index: Index::default(),
-            checkpointer: None,
-            _directory: SyncOnDrop(File::open(real_path.with_file_name(""))?),
-            claim: claim.into(),
+            _directory: directory,
+            _claim: claim,
             lock_file,
         };
-        enable_write_ahead_log(&file.connection)?;
-        if is_alone {
-            file.stamp_and_convert(account, version)?;
+        if is_adopted || is_alone {
+            let migrated_paths = file.run_transaction(|engine| {
+                if is_adopted {
+                    engine.adopt_network();
+                }
+                if !is_alone {
+                    return Ok(Vec::new());
+                }
+                engine.record_killed_services();
+                migration::copy_pending_files(path, engine)
+            })?;
+            migrated_paths.iter().try_for_each(fs::remove_file)?;
         }
-        let migrated_paths = file.run_transaction(account, |tables| {
-            if is_adopted {
-                tables.adopt_network();
-            }
-            if is_alone {
-                migration::copy_pending_files(path, tables)
-            } else {
-                Ok(Vec::new())
-            }
-        })?;
-        migrated_paths.iter().try_for_each(fs::remove_file)?;
-        file.checkpointer = Some(Checkpointer::spawn(
-            connect(&real_path)?,
-            file.claim.clone(),
-        )?);
         file.lock_file.admit_others()?;
         Ok(file)
     }
 
-    /// Both are one transaction, because a change of the schema changes the stamp.
-    fn stamp_and_convert(&mut self, account: &Account, version: u32) -> Result<()> {
-        let header = Header::read_from(self.claim.get_descriptor())?;
-        let stamp = self.lock_file.add_stamp(&header)?;
-        let transaction =
-            (self.connection).transaction_with_behavior(TransactionBehavior::Immediate)?;
-        if version < FORMAT_VERSION {
-            tracing::info!("converting the state file from format {version}");
-            migration::migrate_in_place(&transaction, account, version)?;
-            transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
-            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
-        }
-        transaction.pragma_update(None, "schema_version", stamp)?;
-        transaction.commit()?;
-        if run_checkpoint(&self.connection) {
-            self.lock_file.confirm_stamp(stamp)?;
-        }
-        Ok(())
+    /// The result must be dropped before the database.
+    pub fn get_session(&self) -> Arc<Mutex<Session>> {
+        self.session.clone()
     }
 
-    /// Runs `job` atomically and durably.
-    pub fn run_transaction<T>(
-        &mut self,
-        account: &Account,
-        job: impl FnOnce(&mut Tables) -> Result<T>,
-    ) -> Result<T> {
-        let run = || {
+    /// Returns false if the file cannot be read.
+    pub fn query_flag(&self, query: impl FnOnce(&mut Engine) -> bool) -> bool {
+        (self.session.lock().run_job(|it| Ok(query(it)))).unwrap_or(false)
+    }
+
+    /// Runs `job` atomically, and stores its changes and all deferred ones durably.
+    pub fn run_transaction<T>(&mut self, job: impl FnOnce(&mut Engine) -> Result<T>) -> Result<T> {
+        let result = run_without_suspension(|| {
             let transaction =
                 (self.connection).transaction_with_behavior(TransactionBehavior::Immediate)?;
-            let mut tables = Tables::open(&transaction, account, &mut self.index)?;
-            let value = job(&mut tables)?;
-            tables.write_changes()?;
-            transaction.commit()?;
-            Ok(value)
-        };
-        let result = self.claim.guard_write(run).map_err(describe_lock_timeout);
-        result.map_err(classify_error).inspect_err(|error| {
-            // The cached nodes may have changes that were rolled back.
-            self.index = Index::default();
+            let mut session = self.session.lock();
+            let value = session.run_job(|engine| {
+                engine.is_deferring = false;
+                job(engine)
+            })?;
+            let Some((commit, mut manifest)) = session.start_commit() else {
+                return Ok(value);
+            };
+            drop(session);
+            let result = (manifest.write_commit(&transaction, &commit))
+                .and_then(|()| Ok(transaction.commit()?));
+            (self.session.lock()).finish_commit(&commit, result.is_ok().then_some(manifest));
+            result.map(|()| value)
+        });
+        (result
+            .map_err(describe_lock_timeout)
+            .map_err(classify_error))
+        .inspect_err(|error| {
             if error.is::<Damaged>() {
                 // If this write fails, each later read of the damaged part still finds it.
                 let statement = "UPDATE account SET is_damaged = 1 WHERE NOT is_damaged";
@@ -213,6 +210,28 @@ impl Database {
             }
         })
     }
+}
+
+/// Both are one transaction, because a change of the schema changes the stamp.
+fn stamp_and_convert(path: &Path, account: &Arc<Account>, version: u32, stamp: i32) -> Result<()> {
+    let reader = StoreReader::new(connect(path)?, account.sender);
+    reader.lock_connection().execute_batch("BEGIN IMMEDIATE")?;
+    if version < FORMAT_VERSION {
+        tracing::info!("converting the state file from format {version}");
+        migration::migrate_in_place(&connect(path)?, &reader, account, version)?;
+    }
+    let connection = reader.lock_connection();
+    connection.pragma_update(None, "schema_version", stamp)?;
+    Ok(connection.execute_batch("COMMIT")?)
+}
+
+/// Returns whether it copied the whole log. Pages that a reader or a failure holds back stay in the
+/// log, where they are durable too.
+fn run_checkpoint(connection: &Connection) -> bool {
+    let result = connection.query_one("PRAGMA wal_checkpoint(PASSIVE)", (), |row| {
+        <(bool, i64, i64)>::try_from(row)
+    });
+    result.is_ok_and(|(is_busy, page_count, copied_count)| !is_busy && copied_count == page_count)
 }
 
 fn describe_lock_timeout(error: anyhow::Error) -> anyhow::Error {
@@ -229,7 +248,7 @@ fn describe_lock_timeout(error: anyhow::Error) -> anyhow::Error {
 fn replace_old_format(
     path: &Path,
     header: &Header,
-    account: &Account,
+    account: &Arc<Account>,
     is_adopted: bool,
 ) -> Result<()> {
     if let Err(error) = migration::remove_temporary_files(path) {
@@ -282,12 +301,4 @@ fn read_format_version(connection: &Connection) -> Result<u32> {
         "it is not a state file"
     );
     Ok(read_pragma("user_version")?.cast_unsigned())
-}
-
-pub fn check_sender(sender: &PublicKey, expected: &PublicKey) -> Result<()> {
-    ensure!(
-        sender == expected,
-        "it is for key {sender}, expected {expected}"
-    );
-    Ok(())
 }

@@ -1,77 +1,43 @@
 //! An account's durable record of references, in one SQLite file.
 
 mod activity;
-mod blocking_condition;
-mod checkpointer;
 mod claim;
 mod damage;
-mod entry;
 mod file;
-mod history;
-mod index;
 mod lock_file;
-mod log_updates;
 mod migration;
 mod overrides;
-mod read_ahead;
-mod receipts;
 mod retirement;
-mod summary;
+mod session;
 mod suspension;
-mod tables;
 #[cfg(test)]
 mod tests;
-mod trust;
+mod threads;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
-use std::thread::JoinHandle;
+use std::sync::Arc;
 
-use activity::Activity;
-use anyhow::{Context, Result, anyhow};
-pub(crate) use damage::{TransactionError, UnconfirmedCursor};
-pub use entry::Settlement;
-pub(crate) use entry::{Entry, KeyPrefix};
+use anyhow::{Context, Result, ensure};
+pub(crate) use damage::TransactionError;
 use file::Database;
-pub(crate) use history::HistoryScan;
 use morrow_crypto::{PublicKey, SigningKey};
-use morrow_types::{Height, LogHeader, Network, Receipt};
-pub use suspension::yield_to_services;
-
-pub(crate) use summary::CompetingAttempt;
-use summary::{NetworkState, Summary};
-pub(crate) use tables::Tables;
-use tokio::sync::{oneshot, watch};
-pub use trust::LostPayment;
+use morrow_types::{Height, LogHeader, LogVerifier, Network, Receipt};
+pub use suspension::defer_suspension;
+pub(crate) use threads::Durability;
+use threads::Threads;
 
 use crate::account::Account;
-use crate::{LogSpan, Reference, Timestamp, UnreadyCause};
-
-/// The most jobs that share one commit.
-const MAX_JOBS_PER_COMMIT: usize = 4096;
-
-/// Reports a job's result, once that of the commit is known.
-type Reply = Box<dyn FnOnce(&Result<()>)>;
-/// Runs in the transaction, or gets `None` if that has failed. Its own error fails the transaction.
-type Job = Box<dyn FnOnce(Option<&mut Tables>) -> (Reply, Result<()>) + Send>;
+use crate::engine::errors::check_sender;
+use crate::engine::summary::{self, Summary};
+use crate::engine::{Change, Engine};
+use crate::{LogSpan, LostPayment, Reference, Timestamp, UnreadyCause};
 
 /// An open record. Clones and tasks share it, and other processes can open the same file.
 #[derive(Clone)]
 pub struct StateFile {
     pub(crate) account: Arc<Account>,
-    activity: watch::Receiver<Activity>,
-    jobs: mpsc::Sender<Job>,
-    /// Dropped after `jobs`, whose closing ends the thread.
-    _thread: Arc<JoinOnDrop>,
-}
-
-struct JoinOnDrop(Option<JoinHandle<()>>);
-
-impl Drop for JoinOnDrop {
-    fn drop(&mut self) {
-        self.0.take().map(JoinHandle::join);
-    }
+    threads: Arc<Threads>,
 }
 
 impl StateFile {
@@ -95,19 +61,9 @@ impl StateFile {
         let description = format!("cannot use state file {}", path.display());
         let file = Database::open(path, &account, is_adopted).map_err(damage::classify_error);
         let file = file.context(description.clone())?;
-        let (jobs, queue) = mpsc::channel();
-        let (activity_sender, activity) = watch::channel(Activity::default());
-        let thread = std::thread::Builder::new()
-            .name("record".to_owned())
-            .spawn({
-                let account = account.clone();
-                move || run_jobs(file, &account, &queue, &description, &activity_sender)
-            })?;
         Ok(Self {
             account,
-            activity,
-            jobs,
-            _thread: Arc::new(JoinOnDrop(Some(thread))),
+            threads: Threads::spawn(file, description)?.into(),
         })
     }
 
@@ -123,44 +79,64 @@ impl StateFile {
 
     /// Returns the number of references that are paid on this network.
     pub async fn count_paid_references(&self) -> Result<u64> {
-        self.execute(|tables| tables.get_paid_count()).await
+        self.query(|engine| Ok(engine.get_paid_count())).await
     }
 
     /// Returns the height of the first block that the file has not read.
     pub async fn get_next_height(&self) -> Result<Height> {
-        self.execute(|tables| Ok(tables.get_cursor().next_height))
+        self.query(|engine| Ok(engine.get_cursor().next_height))
             .await
     }
 
     /// Returns whether the file itself names the network on which it pays.
     pub async fn has_network(&self) -> Result<bool> {
-        self.execute(|tables| Ok(tables.summary.current_network.is_some()))
+        self.query(|engine| Ok(engine.summary.current_network.is_some()))
             .await
     }
 
-    /// Returns whether the cursor had reached the key's cutover in the latest transaction.
+    /// Returns whether the cursor had reached the key's cutover in the latest job.
     pub(crate) fn is_retired(&self) -> bool {
-        self.activity.borrow().is_retired
+        self.threads.get_activity().is_retired
     }
 
     /// Returns a cause if transactions fail or hang.
     pub(crate) fn find_unready_cause(&self) -> Option<UnreadyCause> {
-        self.activity.borrow().find_unready_cause()
+        self.threads.get_activity().find_unready_cause()
     }
 
     /// Returns the creation times of the files that have sent a row, and that no run has finished.
     pub async fn list_unfinished_files(&self) -> Result<BTreeSet<Timestamp>> {
-        self.execute(|tables| Ok(tables.list_unfinished_files()))
+        self.query(|engine| Ok(engine.list_unfinished_files()))
             .await
     }
 
-    /// Sets whether every process that reads this network's log into the file stores the receipts.
-    pub async fn set_receipt_storage(&self, stores_receipts: bool) -> Result<()> {
-        self.execute(move |tables| {
-            tables
+    /// Gives `verifier` the file's group keys and the file those of `verifier`. If that has a later
+    /// generation, the file enters it, and forgets the payments that it has withdrawn.
+    pub async fn synchronize_trust(&self, verifier: Arc<LogVerifier>) -> Result<()> {
+        self.apply_change(Change::Trust(verifier)).await?;
+        if self
+            .query(|engine| Ok(engine.has_unstored_generation()))
+            .await?
+        {
+            self.execute(|_| Ok(())).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the withdrawn payments that have not been paid again.
+    pub async fn list_lost_payments(&self) -> Result<Vec<LostPayment>> {
+        self.query(Engine::list_lost_payments).await
+    }
+
+    /// Lets this process send payments without storing their attempts first, except the rows of files.
+    /// `stores_receipts` applies to every process that reads this network's log into the file.
+    pub async fn start_service(&self, stores_receipts: bool) -> Result<()> {
+        self.execute(move |engine| {
+            engine.set_service_id(rand::random());
+            engine
                 .get_cursor()
                 .set_flag(summary::STORES_RECEIPTS, stores_receipts);
-            tables
+            engine
                 .get_cursor()
                 .set_flag(summary::OMITS_RECEIPTS, !stores_receipts);
             Ok(())
@@ -170,10 +146,10 @@ impl StateFile {
 
     /// Removes the attempts that only blocks of `span` could order. The caller has imported it.
     pub async fn expire_covered_attempts(&self, span: LogSpan) -> Result<()> {
-        self.execute(move |tables| {
-            for entry in tables.list_attempts()? {
-                if span.covers_id(&tables.account.network, &entry.id) {
-                    tables.remove_entry(&entry)?;
+        self.execute(move |engine| {
+            for entry in engine.list_attempts()? {
+                if span.covers_id(&engine.account.network, &entry.id) {
+                    engine.remove_entry(&entry);
                 }
             }
             Ok(())
@@ -183,17 +159,17 @@ impl StateFile {
 
     /// Records a receipt that the caller has verified. Returns whether it settled a reference.
     pub async fn add_receipt(&self, receipt: Receipt) -> Result<bool> {
-        file::check_sender(
+        check_sender(
             &receipt.transfer.to_ref().get_sender(),
             &self.account.sender,
         )?;
-        self.execute(move |tables| {
+        self.execute(move |engine| {
             let header = &receipt.certified.header;
-            tables.get_cursor().anchors.retain_last_transfer();
-            tables.put_receipt(&receipt)?;
-            let is_new = tables.settle_transfer(&receipt, false)?;
+            engine.get_cursor().anchors.retain_last_transfer();
+            engine.put_receipt(&receipt);
+            let is_new = engine.settle_transfer(&receipt, false)?;
             if is_new {
-                let anchors = &mut tables.get_cursor().anchors;
+                let anchors = &mut engine.get_cursor().anchors;
                 anchors
                     .imported_blocks
                     .insert((header.height, header.timestamp_ms));
@@ -206,103 +182,77 @@ impl StateFile {
     /// Removes the attempts that are proven to have expired, and returns the references whose
     /// result on this network is still unknown.
     pub async fn remove_expired_attempts(&self) -> Result<Vec<Reference>> {
-        self.execute(|tables| {
+        self.execute(|engine| {
             let mut references = Vec::new();
-            for entry in tables.remove_expired_attempts()? {
-                let attempts = tables.summary.competing_attempts.get(entry.id.as_bytes());
+            for entry in engine.remove_expired_attempts()? {
                 references.extend(entry.reference);
-                references.extend(
-                    attempts
-                        .into_iter()
-                        .flatten()
-                        .map(|it| Reference(it.0.clone())),
-                );
+                references.extend(entry.competitors.into_keys().map(Reference));
             }
             Ok(references)
         })
         .await
     }
 
+    /// See [`Engine::skip_blocks`].
+    pub(crate) async fn skip_blocks(&self, height: Height) -> Result<()> {
+        ensure!(
+            self.execute(move |it| it.skip_blocks(height)).await?,
+            "no block was skipped, because a gateway that is running or was killed may have paid in them without storing its attempts. Use --archive, or check that gateway's last requests against your ledger and add --ignore-unrecorded-attempts"
+        );
+        Ok(())
+    }
+
     /// Fails if one of the certified `headers` contradicts the blocks that the file has read. Unless
-    /// the error is [`UnconfirmedCursor`], every later transaction on this network then fails too.
+    /// the cursor is only unconfirmed, every later job on this network then fails too.
     pub(crate) async fn check_headers(&self, headers: Vec<LogHeader>) -> Result<()> {
-        self.check_cursor(move |cursor| headers.iter().try_for_each(|it| cursor.compare_header(it)))
-            .await
-    }
-
-    /// Fails, as does every later transaction on this network.
-    pub(crate) async fn report_lost_blocks(&self) -> Result<()> {
-        self.check_cursor(|cursor| {
-            cursor.set_flag(summary::HAS_LOST_BLOCKS, true);
-            Ok(())
-        })
-        .await
-    }
-
-    async fn check_cursor(
-        &self,
-        check: impl FnOnce(&mut NetworkState) -> Result<()> + Send + 'static,
-    ) -> Result<()> {
-        // An error of the job would roll the flag back.
-        let job =
-            self.execute(|tables| Ok((check(tables.get_cursor()), tables.check_lost_blocks())));
-        let (result, lost_blocks_result) = job.await?;
-        lost_blocks_result.map_err(|error| TransactionError::from(&error))?;
+        let mut cursor = self.query(|it| Ok(it.get_cursor().clone())).await?;
+        let result = headers.iter().try_for_each(|it| cursor.compare_header(it));
+        if cursor.has_flag(summary::HAS_LOST_BLOCKS) {
+            self.report_lost_blocks().await?;
+        }
         result
     }
 
-    /// Runs `job` atomically, before all later jobs, even if nobody awaits it. The result comes once
-    /// its changes are durable. Concurrent jobs share a commit.
-    pub(crate) fn execute<
+    /// Fails, as does every later job on this network.
+    pub(crate) async fn report_lost_blocks(&self) -> Result<()> {
+        // An error of the job would discard the flag.
+        let job = self.execute(|engine| {
+            engine.get_cursor().set_flag(summary::HAS_LOST_BLOCKS, true);
+            Ok(engine.check_lost_blocks())
+        });
+        Ok(job.await?.map_err(|error| TransactionError::from(&error))?)
+    }
+
+    pub(crate) fn apply_change(&self, change: Change) -> impl Future<Output = Result<()>> + use<> {
+        self.submit_job(Durability::Deferred, |it| it.apply_change(change))
+    }
+
+    /// Runs `job` atomically, even if nobody awaits it. Only a job that waits for a commit can be
+    /// overtaken by later ones.
+    pub(crate) fn submit_job<
         T: Send + 'static,
-        F: FnOnce(&mut Tables) -> Result<T> + Send + 'static,
+        F: FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     >(
         &self,
+        durability: Durability,
         job: F,
     ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let (sender, receiver) = oneshot::channel();
-        // If the thread has ended, the job is dropped, which `receiver` reports.
-        let _ = self.jobs.send(Box::new(move |tables| {
-            let mut value = None;
-            let result = tables.map(job).transpose().map(|it| value = it);
-            let reply = move |commit: &Result<()>| {
-                let commit = commit
-                    .as_ref()
-                    .map_err(|error| anyhow!(TransactionError::from(error)));
-                drop(sender.send(commit.and_then(|()| value.context("the job did not run"))));
-            };
-            (Box::new(reply), result)
-        }));
-        async { receiver.await.context("the record's thread has stopped")? }
+        self.threads.submit_job(durability, job)
     }
-}
 
-fn run_jobs(
-    mut file: Database,
-    account: &Account,
-    queue: &mpsc::Receiver<Job>,
-    description: &str,
-    activity: &watch::Sender<Activity>,
-) {
-    while let Ok(first) = queue.recv() {
-        let jobs = std::iter::once(first).chain(queue.try_iter());
-        let mut jobs = Vec::from_iter(jobs.take(MAX_JOBS_PER_COMMIT)).into_iter();
-        let mut replies = Vec::new();
-        activity.send_modify(Activity::record_start);
-        let result = file.run_transaction(account, |tables| {
-            activity.send_modify(Activity::record_lock);
-            jobs.try_for_each(|job| {
-                let (reply, result) = job(Some(tables));
-                replies.push(reply);
-                result
-            })?;
-            let is_retired = tables.find_passed_cutover(Timestamp(0)).is_some();
-            activity.send_modify(|activity| activity.is_retired = is_retired);
-            Ok(())
-        });
-        activity.send_modify(|activity| activity.record_end(result.as_ref().err()));
-        replies.extend(jobs.map(|job| job(None).0));
-        let result = result.with_context(|| description.to_owned());
-        replies.into_iter().for_each(|reply| reply(&result));
+    /// Submits `job` with [`Durability::Required`]. Concurrent jobs share a commit.
+    pub(crate) async fn execute<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.submit_job(Durability::Required, job).await
+    }
+
+    /// Submits `job` with [`Durability::Optional`].
+    pub(crate) async fn query<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.submit_job(Durability::Optional, job).await
     }
 }

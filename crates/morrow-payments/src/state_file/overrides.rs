@@ -8,7 +8,7 @@ use morrow_crypto::Digest;
 use morrow_types::TransferId;
 
 use super::StateFile;
-use super::blocking_condition::BlockingCondition;
+use crate::engine::BlockingCondition;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{Reference, Timestamp};
 
@@ -33,16 +33,15 @@ impl StateFile {
     /// ordered. Fails if the reference is paid or has no attempt.
     pub async fn forget_attempt(&self, reference: Reference) -> Result<()> {
         let message = format!("reference {reference} has no attempt with an unknown result");
-        let is_removed = self.execute(move |tables| match resolve_reference(tables, &reference)? {
+        let is_removed = self.execute(move |engine| match resolve_reference(engine, &reference)? {
             Resolution::Found(entry, _) if entry.settlement.is_none() => {
-                tables.forget_attempt(entry).map(|()| true)
+                engine.forget_attempt(entry);
+                Ok(true)
             }
             Resolution::OtherSpelling { other, .. } if other.settlement.is_none() => {
-                let attempts = tables
-                    .summary
-                    .competing_attempts
-                    .get_mut(other.id.as_bytes());
-                Ok(attempts.is_some_and(|it| it.remove(reference.as_str()).is_some()))
+                let has_competed = other.competitors.contains_key(reference.as_str());
+                engine.replace_entry(other, |it| _ = it.competitors.remove(reference.as_str()));
+                Ok(has_competed)
             }
             _ => Ok(false),
         });
@@ -53,9 +52,10 @@ impl StateFile {
     /// Fails if the reference has neither such a payment nor one of its own.
     pub async fn confirm_spelling(&self, reference: Reference) -> Result<()> {
         let message = format!("reference {reference} matches no payment of unknown spelling");
-        let is_paid = self.execute(move |tables| match resolve_reference(tables, &reference)? {
+        let is_paid = self.execute(move |engine| match resolve_reference(engine, &reference)? {
             Resolution::UnknownSpelling(entry) => {
-                name_entry(tables, entry, &reference, false).map(|()| true)
+                name_entry(engine, entry, &reference, false);
+                Ok(true)
             }
             Resolution::Found(entry, _) => Ok(entry.settlement.is_some()),
             _ => Ok(false),
@@ -66,18 +66,32 @@ impl StateFile {
     /// Lets later files have rows that equal those of the unfinished file that was made at `created`,
     /// on the user's word that none of them is a rerun of it. Returns whether that file was unfinished.
     pub async fn abandon_file(&self, created: Timestamp) -> Result<bool> {
-        self.execute(move |tables| Ok(tables.abandon_file(created)))
+        self.execute(move |engine| Ok(engine.abandon_file(created)))
             .await
     }
 
+    /// Allows blocks to be skipped although a gateway has not stored its last attempts, on the user's word
+    /// that none of their references is submitted again unless the user's ledger lacks it.
+    pub async fn ignore_unrecorded_attempts(&self) -> Result<()> {
+        let was_needed = self.execute(|engine| {
+            let was_needed = engine.may_lack_attempts();
+            engine.ignore_unrecorded_attempts();
+            Ok(was_needed)
+        });
+        was_needed
+            .await?
+            .then_some(())
+            .context("the state file has every attempt, so omit --ignore-unrecorded-attempts")
+    }
+
     async fn lift_condition(&self, expected: BlockingCondition) -> Result<()> {
-        let job = self.execute(move |tables| {
-            let actual = tables.get_blocking_condition()?;
+        let job = self.execute(move |engine| {
+            let actual = engine.get_blocking_condition()?;
             match actual.filter(|condition| *condition == expected) {
                 Some(BlockingCondition::OtherNetwork(_)) => {
-                    tables.summary.current_network = Some(tables.network_number);
+                    engine.summary.current_network = Some(engine.network_number);
                 }
-                Some(BlockingCondition::UnknownId(_)) => tables.summary.may_lack_random_ids = false,
+                Some(BlockingCondition::UnknownId(_)) => engine.summary.may_lack_random_ids = false,
                 None => {}
             }
             Ok(actual)

@@ -1,9 +1,12 @@
 //! Stores a key's cutover, so that a process that has already read the key file obeys it too.
 
+use std::time::Instant;
+
 use anyhow::{Result, anyhow};
+use morrow_client::get_unix_ms;
 use morrow_crypto::PublicKey;
 
-use super::{StateFile, Tables};
+use super::StateFile;
 use crate::decision::find_state;
 use crate::rotation::Retirement;
 use crate::{LostPayment, Reference, ReferenceState, Timestamp};
@@ -11,14 +14,28 @@ use crate::{LostPayment, Reference, ReferenceState, Timestamp};
 impl StateFile {
     /// Ends the key's payments at the first possible time from `earliest` on, and returns that time.
     /// [`Self::record_successor`] or [`Self::cancel_cutover`] must follow.
-    pub async fn schedule_cutover(&self, earliest: Timestamp) -> Result<Timestamp> {
-        let job = self.execute(move |tables| {
-            if let Some(condition) = tables.find_blocking_condition()? {
+    pub async fn schedule_cutover(&self, mut earliest: Timestamp) -> Result<Timestamp> {
+        // A gateway's cursor is ahead of the stored one, and it learns of the cutover only after the
+        // commit. Block time must therefore not reach the cutover during this call.
+        let stored_ms = self.query(|it| Ok(it.get_cursor().timestamp_ms)).await?;
+        let (start_ms, started_at) = (stored_ms.max(get_unix_ms().min(earliest.0)), Instant::now());
+        loop {
+            let cutover = self.store_cutover(earliest).await?;
+            earliest = Timestamp(start_ms + started_at.elapsed().as_millis() as u64);
+            if earliest <= cutover {
+                return Ok(cutover);
+            }
+        }
+    }
+
+    async fn store_cutover(&self, earliest: Timestamp) -> Result<Timestamp> {
+        let job = self.execute(move |engine| {
+            if let Some(condition) = engine.find_blocking_condition()? {
                 return Ok(Err(anyhow!(condition)));
             }
-            let cursor = Timestamp(tables.get_cursor().timestamp_ms);
-            let retirement = Retirement::new(tables.account.schedule, earliest, cursor);
-            Ok(tables
+            let cursor = Timestamp(engine.get_cursor().timestamp_ms);
+            let retirement = Retirement::new(engine.account.schedule, earliest, cursor);
+            Ok(engine
                 .set_retirement(retirement)
                 .map(|()| retirement.cutover))
         });
@@ -32,14 +49,14 @@ impl StateFile {
             cutover,
             successor: Some(successor),
         };
-        self.execute(move |tables| Ok(tables.set_retirement(retirement)))
+        self.execute(move |engine| Ok(engine.set_retirement(retirement)))
             .await?
     }
 
     /// Removes a cutover that has no successor.
     pub async fn cancel_cutover(&self) -> Result<()> {
-        self.execute(|tables| {
-            tables
+        self.execute(|engine| {
+            engine
                 .summary
                 .retirement
                 .take_if(|it| it.successor.is_none());
@@ -53,11 +70,11 @@ impl StateFile {
         &self,
         payments: Vec<LostPayment>,
     ) -> Result<Vec<LostPayment>> {
-        self.execute(move |tables| {
+        self.query(move |engine| {
             let mut unpaid = Vec::new();
             for payment in payments {
                 let state = match payment.reference.as_deref() {
-                    Some(text) => find_state(tables, &Reference(text.into()))?,
+                    Some(text) => find_state(engine, &Reference(text.into()))?,
                     None => None,
                 };
                 if !matches!(state, Some(ReferenceState::Paid(_))) {
@@ -67,26 +84,5 @@ impl StateFile {
             Ok(unpaid)
         })
         .await
-    }
-}
-
-impl Tables<'_> {
-    /// Returns the cutover if the key may sign no id at the cursor's time, or at `min_time` if that is later.
-    pub fn find_passed_cutover(&self, min_time: Timestamp) -> Option<Timestamp> {
-        let time = Timestamp(self.get_network(self.network_number).timestamp_ms).max(min_time);
-        let retirement = self.summary.retirement?;
-        (!retirement.permits_slot(self.account.schedule, time)).then_some(retirement.cutover)
-    }
-
-    fn set_retirement(&mut self, retirement: Retirement) -> Result<()> {
-        let other = self.summary.retirement.filter(|it| *it != retirement);
-        if let Some(successor) = other.and_then(|it| it.successor) {
-            return Err(anyhow!(
-                "key {} already has the successor {successor}",
-                self.account.sender
-            ));
-        }
-        self.summary.retirement = Some(retirement);
-        Ok(())
     }
 }

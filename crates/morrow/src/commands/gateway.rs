@@ -90,7 +90,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             .await?;
         files
             .state_file
-            .set_receipt_storage(!arguments.no_stored_receipts)
+            .start_service(!arguments.no_stored_receipts)
             .await?;
         Ok((credentials, client, files))
     };

@@ -40,6 +40,10 @@ pub struct Arguments {
     /// that no other state file paid in them
     #[arg(long, value_name = "HEIGHT", conflicts_with = "offline")]
     skip_pruned: Option<u64>,
+    /// Skip them although a gateway was killed. You confirm that its last requests are repeated only if
+    /// your ledger lacks them
+    #[arg(long, requires = "skip_pruned")]
+    ignore_unrecorded_attempts: bool,
     /// Leave the network with this id. You confirm that the file has all of its payments
     #[arg(long, value_name = "PREVIOUS_NETWORK_ID")]
     switch_network: Option<Digest>,
@@ -82,7 +86,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ..
     } = &arguments;
     run_async(1, async {
-        morrow_payments::yield_to_services()?;
+        morrow_payments::defer_suspension()?;
         let account = &arguments.account;
         let predecessors = open_predecessors(&key, &arguments.connection.load_genesis()?.0).await?;
         let state_file = match arguments.adopt_state {
@@ -111,9 +115,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .connection
                 .connect(ClientConfig::default())
                 .await?;
-            read_log(&client, &state_file, arguments.skip_pruned.map(Height)).await?;
+            match arguments.skip_pruned.map(Height) {
+                Some(height) => {
+                    skip_blocks(
+                        &client,
+                        &state_file,
+                        height,
+                        arguments.ignore_unrecorded_attempts,
+                    )
+                    .await?
+                }
+                None => create_payer(&client, &state_file).read_log().await?,
+            }
             for predecessor in &state_files[1..] {
-                (read_log(&client, predecessor, None).await)
+                (create_payer(&client, predecessor).read_log().await)
                     .with_context(|| format!("for the predecessor {}", predecessor.get_sender()))?;
             }
             return print_summary(&state_files, arguments.json).await;
@@ -153,15 +168,17 @@ async fn abandon_file(state_files: &[&StateFile], created: Timestamp) -> Result<
     Ok(())
 }
 
-async fn read_log(
+fn create_payer(client: &Client, state_file: &StateFile) -> Payer {
+    Payer::new(client.clone(), state_file.clone(), PayerConfig::default())
+}
+
+async fn skip_blocks(
     client: &Client,
     state_file: &StateFile,
-    first_skipped: Option<Height>,
+    first_skipped: Height,
+    ignores_unrecorded_attempts: bool,
 ) -> Result<()> {
-    let create_payer = || Payer::new(client.clone(), state_file.clone(), PayerConfig::default());
-    let Some(first_skipped) = first_skipped else {
-        return create_payer().read_log().await;
-    };
+    let create_payer = || create_payer(client, state_file);
     let next_height = state_file.get_next_height().await?;
     ensure!(
         first_skipped == next_height,
@@ -171,6 +188,9 @@ async fn read_log(
         create_payer().read_log().await.is_err(),
         "the state file needs no pruned block, so omit --skip-pruned"
     );
+    if ignores_unrecorded_attempts {
+        state_file.ignore_unrecorded_attempts().await?;
+    }
     create_payer().skip_pruned_blocks().await?;
     // The oldest blocks that remain can end at a gap, which needs another skip.
     loop {

@@ -2,34 +2,36 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use morrow_crypto::{Digest, PublicKey};
-use rusqlite::Connection;
+use morrow_types::{Height, TransferId};
+use rusqlite::{Connection, Row};
 
-use super::{replace_file, restore_spelling, visit_entries};
+use super::{ROWS_PER_WRITE, replace_file, restore_spelling, write_changes};
 use crate::account::Account;
-use crate::state_file::damage::{Damaged, create_damage_error};
-use crate::state_file::file::check_sender;
-use crate::state_file::{Entry, Tables};
+use crate::engine::errors::{Damaged, check_sender, create_damage_error};
+use crate::engine::{Engine, Entry};
+use crate::store::StoreReader;
+use crate::{Reference, Settlement};
 
 /// `old` is a connection to the file at `path`.
-pub fn migrate_format_3(path: &Path, account: &Account, old: &Connection) -> Result<()> {
+pub fn migrate_format_3(path: &Path, account: &Arc<Account>, old: &Connection) -> Result<()> {
     let query = "SELECT sender, created_ms FROM account";
     let (sender, created_ms): (_, u64) = old.query_one(query, (), |row| row.try_into())?;
     check_sender(&PublicKey(sender), &account.sender)?;
     tracing::info!("verifying and converting {}", path.display());
     check_integrity(old)?;
-    replace_file(path, account, |tables| {
+    replace_file(path, account, |engine, reader| {
         // A file from --adopt-state has no creation time.
-        tables.summary.may_lack_random_ids = created_ms == 0;
-        let (numbers, used_numbers) = copy_networks(old, tables)?;
-        copy_payments(old, tables, &numbers)?;
-        copy_receipts(old, tables, &numbers)?;
-        visit_entries(tables, |tables, entry| restore_spelling(tables, &entry))?;
+        engine.summary.may_lack_random_ids = created_ms == 0;
+        let (numbers, used_numbers) = copy_networks(old, engine)?;
+        copy_receipts(old, &reader.lock_connection(), &numbers)?;
+        copy_payments(old, engine, reader, &numbers)?;
         let mut query = old.prepare("SELECT digest, id FROM interrupted_payments")?;
         let interrupted = query.query_map((), |row| <(_, _)>::try_from(row))?;
-        tables.summary.interrupted_payments = interrupted.collect::<Result<_, _>>()?;
+        engine.summary.interrupted_payments = interrupted.collect::<Result<_, _>>()?;
         Ok(used_numbers)
     })
 }
@@ -49,7 +51,7 @@ fn check_integrity(old: &Connection) -> Result<()> {
 }
 
 /// Returns the new number of each old one, and the new numbers of the networks that were used.
-fn copy_networks(old: &Connection, tables: &mut Tables) -> Result<(BTreeMap<u32, u32>, Vec<u32>)> {
+fn copy_networks(old: &Connection, engine: &mut Engine) -> Result<(BTreeMap<u32, u32>, Vec<u32>)> {
     let (mut numbers, mut used_numbers) = (BTreeMap::new(), Vec::new());
     let mut query = old.prepare(
         "SELECT number, id, read_ms NOT NULL OR paid_count > 0
@@ -57,7 +59,7 @@ fn copy_networks(old: &Connection, tables: &mut Tables) -> Result<(BTreeMap<u32,
     )?;
     for row in query.query_map((), |row| row.try_into())? {
         let (old_number, id, is_used) = row?;
-        let number = tables.add_network(Digest(id))?;
+        let number = engine.add_network(Digest(id));
         numbers.insert(old_number, number);
         used_numbers.extend(bool::then_some(is_used, number));
     }
@@ -66,29 +68,54 @@ fn copy_networks(old: &Connection, tables: &mut Tables) -> Result<(BTreeMap<u32,
 
 fn copy_payments(
     old: &Connection,
-    tables: &mut Tables,
+    engine: &mut Engine,
+    reader: &StoreReader,
     numbers: &BTreeMap<u32, u32>,
 ) -> Result<()> {
     let mut query = old.prepare(
         "SELECT tag, reference, network, id, digest, fingerprint, needs_proof,
          height, sequence FROM payments ORDER BY rowid",
     )?;
-    let mut rows = query.query(())?;
-    while let Some(row) = rows.next()? {
-        let mut entry =
-            Entry::decode_common_columns(row, tables.account.sender).context(Damaged)?;
+    let sender = engine.account.sender;
+    let entries = query.query_and_then((), |row| {
+        decode_common_columns(row, sender).context(Damaged)
+    })?;
+    for (index, entry) in entries.enumerate() {
+        let mut entry = entry?;
         entry.network_number = *numbers.get(&entry.network_number).context(Damaged)?;
         // Only an entry from format 1 or 2 has no fingerprint.
-        tables.summary.may_lack_random_ids |= entry.fingerprint.is_none();
-        tables.insert_entry(entry)?;
+        engine.summary.may_lack_random_ids |= entry.fingerprint.is_none();
+        engine.insert_entry(entry.clone());
+        restore_spelling(engine, &entry)?;
+        if (index + 1) % ROWS_PER_WRITE == 0 {
+            write_changes(engine, reader)?;
+        }
     }
     Ok(())
 }
 
-fn copy_receipts(old: &Connection, tables: &Tables, numbers: &BTreeMap<u32, u32>) -> Result<()> {
+/// Decodes the nine columns that formats 3 to 5 share.
+pub fn decode_common_columns(row: &Row, sender: PublicKey) -> Result<Entry> {
+    let id = TransferId::from_bytes(row.get(3)?)?;
+    let position = Option::zip(row.get(7)?, row.get(8)?);
+    Ok(Entry {
+        tag: row.get(0)?,
+        reference: row.get::<_, Option<_>>(1)?.map(Reference),
+        fingerprint: row.get(5)?,
+        needs_proof: row.get(6)?,
+        settlement: position.map(|(height, sequence)| Settlement {
+            sender,
+            id,
+            height: Height(height),
+            sequence,
+        }),
+        ..Entry::new(row.get(2)?, id, row.get(4)?)
+    })
+}
+
+fn copy_receipts(old: &Connection, new: &Connection, numbers: &BTreeMap<u32, u32>) -> Result<()> {
     let mut query = old.prepare("SELECT network, sequence, receipt FROM receipts")?;
-    let mut insert =
-        (tables.connection).prepare("INSERT OR FAIL INTO receipts VALUES (?, ?, ?, NULL)")?;
+    let mut insert = new.prepare("INSERT OR FAIL INTO receipts VALUES (?, ?, ?, NULL)")?;
     for row in query.query_map((), |row| row.try_into())? {
         let (old_number, sequence, receipt): (u32, u64, Vec<u8>) = row?;
         insert.execute((

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
@@ -10,18 +11,20 @@ use morrow_types::{Height, Transfer, encode};
 use rangemap::RangeSet;
 use rusqlite::{Connection, OptionalExtension, Row};
 
-use super::restore_spelling;
+use super::format_3::decode_common_columns;
+use super::{ROWS_PER_WRITE, restore_spelling, write_changes};
 use crate::Reference;
 use crate::account::Account;
+use crate::engine::errors::{Damaged, check_sender, create_damage_error};
+use crate::engine::summary::{Anchors, IS_TIMESTAMP_HEIGHT_ASSUMED, NetworkState, Summary};
+use crate::engine::{CompetingAttempt, Engine, Entry};
 use crate::id::Tag;
-use crate::state_file::damage::{Damaged, create_damage_error};
-use crate::state_file::file::check_sender;
-use crate::state_file::index::{Index, IndexRoot};
-use crate::state_file::summary::{
-    Anchors, CompetingAttempt, IS_TIMESTAMP_HEIGHT_ASSUMED, NetworkState, Summary,
-};
-use crate::state_file::{Entry, KeyPrefix, Tables};
+use crate::state_file::file::create_tables;
+use crate::state_file::session::load_engine;
+use crate::store::{StoreReader, read_root};
 
+/// The index also has keys other than tags, which start with at least this byte.
+const FIRST_MARKER: u8 = 0xfe;
 /// In format 5, this and an [`Extension`] precede the [`OldSummary`].
 const EXTENSION_PREFIX: &[u8] = b"morrow/summary/5";
 
@@ -59,7 +62,9 @@ impl From<OldAnchors> for Anchors {
 #[derive(BorshDeserialize)]
 struct OldSummary {
     sender: PublicKey,
-    index_root: IndexRoot,
+    /// The id and the checksum of the index's root.
+    index_root: (u64, u32),
+    _index_node_count: u64,
     next_row_id: u64,
     attempt_rows: Vec<Range<u64>>,
     networks: Vec<OldNetworkState>,
@@ -78,26 +83,32 @@ struct OldNetworkState {
     unknown_id: Option<[u8; 16]>,
 }
 
-/// `connection` must be in a transaction. The cursors stay, because those releases verified them.
-pub fn migrate_in_place(connection: &Connection, account: &Account, version: u32) -> Result<()> {
-    let (extension, old) = decode_summary(&Summary::read_bytes(connection)?).context(Damaged)?;
+/// `reader` must be in a transaction, whose changes `connection` does not see. The cursors stay, because
+/// those releases verified them.
+pub fn migrate_in_place(
+    connection: &Connection,
+    reader: &StoreReader,
+    account: &Arc<Account>,
+    version: u32,
+) -> Result<()> {
+    let connection = &connection.unchecked_transaction()?;
+    let (mut extension, old) = decode_summary(&read_root(connection)?).context(Damaged)?;
     check_sender(&old.sender, &account.sender)?;
-    let old_rows = list_indexed_rows(connection, old.index_root)?;
+    let mut old_rows = Vec::new();
+    list_indexed_rows(connection, old.index_root, &mut old_rows)?;
+    old_rows.sort_unstable();
     let attempt_rows = old.attempt_rows.iter().filter(|range| !range.is_empty());
     let attempt_rows = RangeSet::from_iter(attempt_rows.cloned());
     let (next_row_id, network_count) = (old.next_row_id, old.networks.len());
-    connection.execute_batch(concat!(
-        "ALTER TABLE payments RENAME TO old_payments;
-         DELETE FROM index_nodes;
-         UPDATE networks SET paid_count = 0;",
-        include_str!("../payments.sql"),
-        include_str!("../lost_payments.sql")
-    ))?;
-    convert_summary(old, extension, version).write_row(connection)?;
+    (reader.lock_connection())
+        .execute_batch("DROP TABLE payments; DROP TABLE index_nodes; DROP TABLE networks")?;
+    create_tables(
+        &reader.lock_connection(),
+        &convert_summary(old, extension.anchors, version),
+    )?;
 
-    let mut index = Index::without_cache_limit();
-    let mut tables = Tables::open(connection, account, &mut index)?;
-    for (row_id, tag) in old_rows {
+    let mut engine = load_engine(account.clone(), reader)?;
+    for (index, (row_id, tag)) in old_rows.into_iter().enumerate() {
         let is_current = |entry: &Entry| {
             entry.tag == tag
                 && row_id < next_row_id
@@ -107,13 +118,21 @@ pub fn migrate_in_place(connection: &Connection, account: &Account, version: u32
         let describe = || format!("row {row_id} is missing, is stale or has a wrong checksum");
         let entry = (read_old_row(connection, account.sender, row_id)?.filter(is_current))
             .ok_or_else(|| create_damage_error(describe()))?;
-        tables.insert_entry(entry.clone())?;
+        let competitors = extension.competing_attempts.remove(entry.id.as_bytes());
+        engine.insert_entry(Entry {
+            competitors: competitors
+                .filter(|_| entry.settlement.is_none())
+                .unwrap_or_default(),
+            ..entry.clone()
+        });
         if version == 4 {
-            complete_format_4_entry(&mut tables, &entry)?;
+            complete_format_4_entry(&mut engine, &entry)?;
+        }
+        if (index + 1) % ROWS_PER_WRITE == 0 {
+            write_changes(&mut engine, reader)?;
         }
     }
-    tables.write_changes()?;
-    Ok(connection.execute_batch("DROP TABLE old_payments")?)
+    write_changes(&mut engine, reader)
 }
 
 fn decode_summary(mut bytes: &[u8]) -> Result<(Extension, OldSummary)> {
@@ -123,38 +142,47 @@ fn decode_summary(mut bytes: &[u8]) -> Result<(Extension, OldSummary)> {
     })
 }
 
-/// Returns each row id with its tag, ascending. Unlike the table, the index proves that none is missing.
-fn list_indexed_rows(connection: &Connection, root: IndexRoot) -> Result<Vec<(u64, Tag)>> {
-    let (mut index, mut rows, mut next_key) = (Index::default(), Vec::new(), Tag::default());
-    index.set_root(root);
-    while let Some((tag, row_id)) = index.find_next(connection, &next_key)?
-        && KeyPrefix::is_tag_key(&tag)
-    {
-        rows.push((row_id, tag));
-        next_key = tag;
-        for byte in next_key.iter_mut().rev() {
-            *byte = byte.wrapping_add(1);
-            if *byte != 0 {
-                break;
-            }
+/// Adds each row id in a subtree of the old B+ tree, with its tag. Unlike the table, the tree proves
+/// that none is missing. A node is `is leaf (1) | item count (1) | items`, and an item is
+/// `key (10) | row id or child (6) | child's checksum (4)`.
+fn list_indexed_rows(
+    connection: &Connection,
+    (node_id, checksum): (u64, u32),
+    rows: &mut Vec<(u64, Tag)>,
+) -> Result<()> {
+    let mut query = connection.prepare_cached("SELECT node FROM index_nodes WHERE id = ?")?;
+    let bytes: Vec<u8> = query.query_row([node_id], |row| row.get(0))?;
+    let node = bytes
+        .split_first_chunk()
+        .filter(|_| crc32fast::hash(&bytes) == checksum);
+    let describe = || format!("index node {node_id} has a wrong checksum");
+    let (&[is_leaf, item_count], items) = node.ok_or_else(|| create_damage_error(describe()))?;
+    for item in items.as_chunks::<20>().0.iter().take(item_count.into()) {
+        let target = u64::from_be_bytes(item.as_chunks().0[1]) % (1 << 48);
+        if is_leaf != 1 {
+            list_indexed_rows(
+                connection,
+                (target, u32::from_le_bytes(item.as_chunks().0[4])),
+                rows,
+            )?;
+        } else if item[0] < FIRST_MARKER {
+            rows.push((target, item.as_chunks().0[0]));
         }
     }
-    rows.sort_unstable();
-    Ok(rows)
+    Ok(())
 }
 
-fn convert_summary(old: OldSummary, extension: Extension, version: u32) -> Summary {
-    let mut anchors = extension.anchors.into_iter();
+fn convert_summary(old: OldSummary, anchors: Vec<OldAnchors>, version: u32) -> Summary {
+    let mut anchors = anchors.into_iter();
     let convert_network = |old: OldNetworkState| {
         let mut network = NetworkState {
-            id: old.id,
             next_height: old.next_height,
             timestamp_ms: old.timestamp_ms,
             flags: old.flags,
             blocks_since_timestamp: old.blocks_since_timestamp,
             unknown_id: old.unknown_id,
             anchors: anchors.next().map(Anchors::from).unwrap_or_default(),
-            trust: Default::default(),
+            ..NetworkState::new(old.id)
         };
         if version == 4 {
             network.flags = 0;
@@ -170,7 +198,6 @@ fn convert_summary(old: OldSummary, extension: Extension, version: u32) -> Summa
         current_network: old.current_network,
         may_lack_random_ids: old.may_lack_random_ids,
         interrupted_payments: old.interrupted_payments,
-        competing_attempts: extension.competing_attempts,
         ..Summary::new(old.sender)
     }
 }
@@ -186,7 +213,7 @@ fn read_old_row(connection: &Connection, sender: PublicKey, row_id: u64) -> Resu
         let entry = Entry {
             is_exact: row.get(9)?,
             transfer: transfer.map(|it| Transfer::decode(it.into())).transpose()?,
-            ..Entry::decode_common_columns(row, sender)?
+            ..decode_common_columns(row, sender)?
         };
         let checksum = crc32fast::hash(&encode(&(
             row_id,
@@ -200,7 +227,7 @@ fn read_old_row(connection: &Connection, sender: PublicKey, row_id: u64) -> Resu
             entry.digest,
             entry.fingerprint,
             entry.needs_proof,
-            entry.get_position(),
+            entry.settlement.map(|it| (it.height.0, it.sequence)),
         )));
         anyhow::Ok((checksum == row.get::<_, u32>(12)?).then_some(entry))
     };
@@ -209,10 +236,10 @@ fn read_old_row(connection: &Connection, sender: PublicKey, row_id: u64) -> Resu
 }
 
 /// Derives what format 5 has recorded, and format 4 has not.
-fn complete_format_4_entry(tables: &mut Tables, entry: &Entry) -> Result<()> {
+fn complete_format_4_entry(engine: &mut Engine, entry: &Entry) -> Result<()> {
     if let Some(settlement) = entry.settlement {
-        let anchors = &mut tables.summary.networks[entry.network_number as usize].anchors;
+        let anchors = &mut engine.summary.networks[entry.network_number as usize].anchors;
         anchors.last_transfer_height = anchors.last_transfer_height.max(settlement.height);
     }
-    restore_spelling(tables, entry)
+    restore_spelling(engine, entry)
 }

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,9 +18,9 @@ use serde::Deserialize;
 use super::replace_file;
 use crate::Reference;
 use crate::account::Account;
+use crate::engine::errors::check_sender;
+use crate::engine::{Engine, Entry, Settlement};
 use crate::payment::truncate_digest;
-use crate::state_file::file::check_sender;
-use crate::state_file::{Entry, Settlement, Tables};
 
 /// Survives a rename within a file system, and differs in a copy.
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -57,7 +58,7 @@ enum Line {
 }
 
 /// Replaces the file at `path` atomically. After an error it is unchanged.
-pub fn migrate_json_lines(path: &Path, account: &Account, is_adopted: bool) -> Result<()> {
+pub fn migrate_json_lines(path: &Path, account: &Arc<Account>, is_adopted: bool) -> Result<()> {
     let file = File::open(path)?;
     (file.try_lock()).context("an older release is submitting a file with this key")?;
     let metadata = file.metadata()?;
@@ -65,9 +66,9 @@ pub fn migrate_json_lines(path: &Path, account: &Account, is_adopted: bool) -> R
         inode: metadata.ino(),
         created_at: metadata.created().ok(),
     };
-    replace_file(path, account, |tables| {
-        tables.summary.may_lack_random_ids = true;
-        let (header, used_numbers) = copy_entries(&file, tables)?;
+    replace_file(path, account, |engine, _| {
+        engine.summary.may_lack_random_ids = true;
+        let (header, used_numbers) = copy_entries(&file, engine)?;
         // Its ids are random, so the log cannot tell which references a copy lacks.
         ensure!(
             is_adopted || header.file == Some(identity),
@@ -80,7 +81,7 @@ pub fn migrate_json_lines(path: &Path, account: &Account, is_adopted: bool) -> R
 }
 
 /// Returns the last header, and the numbers of the networks that the headers name.
-fn copy_entries(file: &File, tables: &mut Tables) -> Result<(Header, Vec<u32>)> {
+fn copy_entries(file: &File, engine: &mut Engine) -> Result<(Header, Vec<u32>)> {
     let (mut reader, mut bytes) = (BufReader::new(file), Vec::new());
     let (mut last_header, mut used_numbers) = (None, Vec::new());
     for line_number in 1.. {
@@ -95,16 +96,16 @@ fn copy_entries(file: &File, tables: &mut Tables) -> Result<(Header, Vec<u32>)> 
                     matches!(version, 1 | 2),
                     "format_version is {version}, expected 1 or 2"
                 );
-                check_sender(&header.sender, &tables.account.sender)?;
+                check_sender(&header.sender, &engine.account.sender)?;
                 if let Some(id) = &header.network_id {
-                    tables.network_number = tables.add_network(*id)?;
-                    used_numbers.push(tables.network_number);
+                    engine.network_number = engine.add_network(*id);
+                    used_numbers.push(engine.network_number);
                 }
                 last_header = Some(header);
             }
             (_, None) => break,
             (Ok(Line::Entry((reference, binding))), _) => {
-                copy_entry(tables, Reference(reference), binding)?;
+                copy_entry(engine, Reference(reference), binding)?;
             }
             (Ok(Line::Blank), _) => {}
             // An incomplete last line was never synced, so nothing was sent because of it.
@@ -126,48 +127,40 @@ fn parse_line(bytes: &[u8]) -> serde_json::Result<Line> {
 }
 
 /// The old formats hold one entry for each spelling and network, and each is kept.
-fn copy_entry(tables: &mut Tables, reference: Reference, binding: Binding) -> Result<()> {
+fn copy_entry(engine: &mut Engine, reference: Reference, binding: Binding) -> Result<()> {
     let Binding {
         id,
         digest,
         ordered,
     } = binding;
-    let (tag_key, network_number) = (&tables.account.tag_key, tables.network_number);
+    let account = engine.account.clone();
+    let (tag_key, network_number) = (&account.tag_key, engine.network_number);
     let mut tag = tag_key.derive_tag(&reference.normalize());
     let is_other = |entry: Entry| {
         (entry.reference.as_ref(), entry.network_number) != (Some(&reference), network_number)
     };
-    if tables.get_entry(&tag)?.is_some_and(is_other) {
-        tag = tag_key.derive_migrated_tag(&tables.get_network(network_number).id, &reference);
+    if engine.get_entry(&tag)?.is_some_and(is_other) {
+        tag = tag_key.derive_migrated_tag(&engine.get_network(network_number).id, &reference);
     }
-    if let Some(earlier) = tables.get_entry(&tag)? {
-        tables.remove_entry(&earlier)?;
+    if let Some(earlier) = engine.get_entry(&tag)? {
+        engine.remove_entry(&earlier);
     }
-    tables.insert_entry(Entry {
-        row_id: 0,
+    engine.insert_entry(Entry {
         tag,
         reference: Some(reference),
-        is_exact: false,
-        transfer: None,
-        network_number,
-        id,
-        digest: truncate_digest(digest),
-        fingerprint: None,
-        field_digests: None,
-        needs_proof: false,
         settlement: ordered.map(|LogPosition { height, sequence }| Settlement {
-            sender: tables.account.sender,
+            sender: engine.account.sender,
             id,
             height,
             sequence,
         }),
-        timestamp_ms: None,
-    })?;
+        ..Entry::new(network_number, id, truncate_digest(digest))
+    });
     Ok(())
 }
 
 /// Copies each `STATE.DIGEST.pending` file, which holds one id, and returns their paths.
-pub fn copy_pending_files(state_path: &Path, tables: &mut Tables) -> Result<Vec<PathBuf>> {
+pub fn copy_pending_files(state_path: &Path, engine: &mut Engine) -> Result<Vec<PathBuf>> {
     let (state_path, mut paths) = (std::path::absolute(state_path)?, Vec::new());
     for directory_entry in fs::read_dir(state_path.with_file_name(""))? {
         let path = directory_entry?.path();
@@ -187,7 +180,7 @@ pub fn copy_pending_files(state_path: &Path, tables: &mut Tables) -> Result<Vec<
             // The id was synced before it was sent, so an empty file stands for nothing.
             if !text.is_empty() {
                 let id: TransferId = text.trim().parse()?;
-                tables
+                engine
                     .summary
                     .interrupted_payments
                     .insert(digest, *id.as_bytes());

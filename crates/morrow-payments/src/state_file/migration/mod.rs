@@ -8,6 +8,7 @@ mod json_lines;
 use std::ffi::OsString;
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Result;
 pub use format_3::migrate_format_3;
@@ -15,28 +16,31 @@ pub use format_5::migrate_in_place;
 pub use json_lines::{copy_pending_files, migrate_json_lines};
 
 use super::file::{RANDOM_SUFFIX_LENGTH, build_database, sync_parent_directory};
-use super::index::Index;
-use super::summary::Summary;
-use super::{Entry, Tables};
+use super::session::load_engine;
 use crate::account::Account;
+use crate::engine::summary::Summary;
+use crate::engine::{Engine, Entry};
+use crate::store::StoreReader;
+
+/// Limits the memory of a conversion.
+const ROWS_PER_WRITE: usize = 1 << 18;
 
 /// Atomically replaces the file at `path` with the entries that `copy` adds. After an error it is
 /// unchanged. `copy` returns the numbers of the networks that the old file has used, the latest last.
 pub(super) fn replace_file(
     path: &Path,
-    account: &Account,
-    copy: impl FnOnce(&mut Tables) -> Result<Vec<u32>>,
+    account: &Arc<Account>,
+    copy: impl FnOnce(&mut Engine, &StoreReader) -> Result<Vec<u32>>,
 ) -> Result<()> {
     let (prefix, summary) = (format_temporary_prefix(path), Summary::new(account.sender));
-    let database = build_database(path, &prefix, &summary, |connection| {
-        let mut index = Index::without_cache_limit();
-        let mut tables = Tables::open(connection, account, &mut index)?;
-        let opened_number = tables.network_number;
-        let used_numbers = copy(&mut tables)?;
+    let database = build_database(path, &prefix, &summary, |reader| {
+        let mut engine = load_engine(account.clone(), reader)?;
+        let opened_number = engine.network_number;
+        let used_numbers = copy(&mut engine, reader)?;
         // Earlier releases moved a file to another network without the user's confirmation.
         let other_number = used_numbers.iter().rfind(|it| **it != opened_number);
-        tables.summary.current_network = other_number.or(used_numbers.last()).copied();
-        tables.write_changes()
+        engine.summary.current_network = other_number.or(used_numbers.last()).copied();
+        write_changes(&mut engine, reader)
     })?;
     database.persist(path).map_err(|cause| cause.error)?;
     tracing::info!("migrated {} to the current format", path.display());
@@ -68,38 +72,30 @@ pub fn remove_temporary_files(path: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Passes each entry to `visit`, which may replace it.
-fn visit_entries(
-    tables: &mut Tables,
-    visit: impl Fn(&mut Tables, Entry) -> Result<()>,
-) -> Result<()> {
-    let mut query = tables
-        .connection
-        .prepare("SELECT row_id FROM payments ORDER BY row_id")?;
-    let row_ids: Vec<u64> = query
-        .query_map((), |row| row.get(0))?
-        .collect::<Result<_, _>>()?;
-    row_ids.into_iter().try_for_each(|row_id| {
-        let entry = tables.read_entry(row_id)?;
-        visit(tables, entry)
-    })
+/// Writes within the open transaction of `reader`, which is the store of `engine`.
+fn write_changes(engine: &mut Engine, reader: &StoreReader) -> Result<()> {
+    let (commit, mut manifest) = (engine.start_commit(), reader.create_next_manifest());
+    manifest.write_commit(&reader.lock_connection(), &commit)?;
+    reader.set_version(&commit.summary, manifest);
+    engine.finish_commit(&commit);
+    Ok(())
 }
 
 /// Release 0.2.0 ignored the spelling in a later release's signature. The block may be pruned by
 /// now, so this reads the signature from the stored receipt.
-fn restore_spelling(tables: &mut Tables, entry: &Entry) -> Result<()> {
+fn restore_spelling(engine: &mut Engine, entry: &Entry) -> Result<()> {
     if !entry.is_exact
         && entry.transfer.is_none()
         && let Some(settlement) = entry.settlement
-        && let Some(stored) = tables.get_receipt(settlement)?
+        && let Some(stored) = engine.get_receipt(settlement)?
         && stored
             .receipt
             .transfer
             .to_ref()
-            .verify(&tables.account.network)
+            .verify(&engine.account.network)
             .is_ok()
     {
-        tables.settle_transfer(&stored.receipt, false)?;
+        engine.settle_transfer(&stored.receipt, false)?;
     }
     Ok(())
 }

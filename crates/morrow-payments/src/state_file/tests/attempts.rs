@@ -4,18 +4,18 @@ use super::*;
 
 #[test]
 fn cancelled_job_removes_only_its_own_attempts() {
-    Fixture::load(4).run_transaction(|tables| {
+    Fixture::load(4).run_transaction(|engine| {
         let orders = ["earlier", "own"].map(|reference| create_order(reference, 1));
-        send_order(tables, &orders[0]);
-        let result = tables.run_cancellable(|tables| {
+        send_order(engine, &orders[0]);
+        let result = engine.run_cancellable(|engine| {
             for order in &orders {
-                send_order(tables, order);
+                send_order(engine, order);
             }
             Ok(None::<()>)
         });
         result.unwrap();
         assert_eq!(
-            orders.map(|it| describe_decision(tables, &it)),
+            orders.map(|it| describe_decision(engine, &it)),
             ["sent", "new"]
         );
     });
@@ -23,10 +23,10 @@ fn cancelled_job_removes_only_its_own_attempts() {
 
 #[test]
 fn receipt_is_stored_after_another_process_has_settled_its_transfer() {
-    Fixture::load(4).run_transaction(|tables| {
-        let receipt = pay_order(tables, &create_order("a", 1));
-        assert!(!tables.settle_transfer(&receipt, true).unwrap());
-        let stored = tables.get_receipt((&receipt).into()).unwrap();
+    Fixture::load(4).run_transaction(|engine| {
+        let receipt = pay_order(engine, &create_order("a", 1));
+        assert!(!engine.settle_transfer(&receipt, true).unwrap());
+        let stored = engine.get_receipt((&receipt).into()).unwrap();
         assert_eq!(stored.map(|it| it.receipt), Some(receipt));
     });
 }
@@ -34,11 +34,11 @@ fn receipt_is_stored_after_another_process_has_settled_its_transfer() {
 #[tokio::test]
 async fn imported_receipt_does_not_hide_the_loss_of_the_previous_transfer() {
     let fixture = Fixture::load(4);
-    let (mut header, receipt) = fixture.run_transaction(|tables| {
-        let [mut lost, mut later] = ["a", "b"].map(|it| send_order(tables, &create_order(it, 1)));
-        lost.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 10;
-        later.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 30;
-        tables.settle_transfer(&lost, false).unwrap();
+    let (mut header, receipt) = fixture.run_transaction(|engine| {
+        let [mut lost, mut later] = ["a", "b"].map(|it| send_order(engine, &create_order(it, 1)));
+        lost.certified.header.timestamp_ms = engine.get_cursor().timestamp_ms + 10;
+        later.certified.header.timestamp_ms = engine.get_cursor().timestamp_ms + 30;
+        engine.settle_transfer(&lost, false).unwrap();
         (lost.certified.header, later)
     });
     let state_file = fixture.open_state_file().unwrap();
@@ -52,11 +52,11 @@ async fn imported_receipt_does_not_hide_the_loss_of_the_previous_transfer() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_first_block_of_a_slot_can_order_a_new_payment() {
-    Fixture::load(4).run_transaction(|tables| {
-        let (network, schedule) = (tables.account.network, tables.account.schedule);
-        let next_slot_ms = schedule.get_start_ms(schedule.get_slot(tables.get_cursor().timestamp_ms) + 1);
-        tables.advance_cursor(Height(1), Height(1000), next_slot_ms - 1).unwrap();
-        let id = Settlement::from(&send_order(tables, &create_order("a", 1))).id;
+    Fixture::load(4).run_transaction(|engine| {
+        let (network, schedule) = (engine.account.network, engine.account.schedule);
+        let next_slot_ms = schedule.get_start_ms(schedule.get_slot(engine.get_cursor().timestamp_ms) + 1);
+        engine.advance_cursor(Height(1), Height(1000), next_slot_ms - 1).unwrap();
+        let id = Settlement::from(&send_order(engine, &create_order("a", 1))).id;
         assert!(
             network.get_id_range(id.get_created_ms()).contains(&next_slot_ms),
             "known issue: the id expires before the next block, so the payment waits for the one after it"

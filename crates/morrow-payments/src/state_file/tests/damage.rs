@@ -6,10 +6,10 @@ use rusqlite::Connection;
 
 use super::*;
 use crate::ReferenceState;
-use crate::state_file::index::Index;
+use crate::state_file::session::Session;
 
 const PAGE_BYTES: usize = 4096;
-/// Enough for the index to have several leaves.
+/// Enough for the index to have several runs and pages.
 const ROUND_SIZE: usize = 150;
 
 /// The cursor's height, and the state of every reference.
@@ -17,7 +17,7 @@ type Answers = (Height, Vec<Option<ReferenceState>>);
 
 struct History {
     fixture: Fixture,
-    account: Account,
+    account: Arc<Account>,
     orders: Vec<Order>,
     /// The file after each round, and its answers.
     versions: Vec<(Vec<u8>, Answers)>,
@@ -33,7 +33,7 @@ impl History {
             ..template.clone()
         };
         let mut history = Self {
-            account: Account::new(&fixture.key, &fixture.network),
+            account: Account::new(&fixture.key, &fixture.network).into(),
             orders: (0..3 * ROUND_SIZE).map(create_order).collect(),
             fixture,
             versions: Vec::new(),
@@ -41,7 +41,7 @@ impl History {
         for round in 0..3 {
             let (path, account) = (&history.fixture.path, &history.account);
             let mut file = Database::open(path, account, false).unwrap();
-            file.run_transaction(account, |tables| history.run_round(tables, round))
+            file.run_transaction(|engine| history.run_round(engine, round))
                 .unwrap();
             drop(file);
             let bytes = fs::read(path).unwrap();
@@ -51,34 +51,31 @@ impl History {
         history
     }
 
-    fn run_round(&self, tables: &mut Tables, round: usize) -> Result<()> {
+    fn run_round(&self, engine: &mut Engine, round: usize) -> Result<()> {
         let height = Height(round as u64 + 1);
         for (index, order) in self.orders[..(round + 1) * ROUND_SIZE].iter().enumerate() {
-            if let Decision::Send(attempt) = start_attempt(tables, order)?
+            if let Decision::Send(attempt) = start_attempt(engine, order)?
                 && index < round * ROUND_SIZE
             {
                 let receipt = Receipt {
                     position: index as u32,
                     ..create_receipt(self.account.sign_order(order, attempt)?, height)
                 };
-                assert!(tables.settle_transfer(&receipt, false)?);
+                assert!(engine.settle_transfer(&receipt, false)?);
             }
         }
-        tables.advance_cursor(height, height.plus(1), 0)
+        engine.advance_cursor(height, height.plus(1), 0)
     }
 
     /// It commits nothing, so that thousands of trials need no sync.
     fn read_answers(&self, bytes: &[u8]) -> Result<Answers> {
         let path = self.fixture.directory.path().join("trial");
         fs::write(&path, bytes)?;
-        let (mut connection, mut index) = (Connection::open(path)?, Index::default());
-        let transaction = connection.transaction()?;
-        let mut tables = Tables::open(&transaction, &self.account, &mut index)?;
-        // In this order no row follows the previous one, so each is found through the index.
-        let states =
-            (self.orders.iter().rev()).map(|it| decision::find_state(&mut tables, &it.reference));
-        let states = states.collect::<Result<_>>()?;
-        Ok((tables.get_cursor().next_height, states))
+        Session::open(Connection::open(path)?, self.account.clone())?.run_job(|engine| {
+            let states = (self.orders.iter()).map(|it| decision::find_state(engine, &it.reference));
+            let states = states.collect::<Result<_>>()?;
+            Ok((engine.get_cursor().next_height, states))
+        })
     }
 
     /// Returns whether the file with `bytes` is refused.
@@ -129,7 +126,7 @@ fn page_of_another_version_changes_no_answer() {
 fn row_of_another_copy_is_not_taken_for_a_payment() {
     let [first, second] = ["first", "second"].map(|reference| {
         let fixture = Fixture::load(4);
-        fixture.run_transaction(|tables| pay_order(tables, &create_order(reference, 1)));
+        fixture.run_transaction(|engine| pay_order(engine, &create_order(reference, 1)));
         fixture
     });
     let connection = Connection::open(&first.path).unwrap();
@@ -137,11 +134,11 @@ fn row_of_another_copy_is_not_taken_for_a_payment() {
         .execute("ATTACH ? AS other", [second.path.to_str()])
         .unwrap();
     connection
-        .execute_batch("REPLACE INTO payments SELECT * FROM other.payments")
+        .execute_batch("REPLACE INTO row_pages SELECT * FROM other.row_pages")
         .unwrap();
     drop(connection);
-    first.run_transaction(|tables| {
-        let error = decision::find_state(tables, &"first".parse().unwrap()).unwrap_err();
+    first.run_transaction(|engine| {
+        let error = decision::find_state(engine, &"first".parse().unwrap()).unwrap_err();
         assert!(format!("{error:#}").contains("its index key"), "{error:#}");
     });
 }
@@ -151,7 +148,7 @@ async fn failure_is_remembered_after_a_later_transaction_succeeds() {
     let fixture = Fixture::load(4);
     let state_file = fixture.open_state_file().unwrap();
     assert_eq!(state_file.find_unready_cause(), None);
-    let failure = state_file.execute(|_| Err::<(), _>(anyhow!("disk full")));
+    let failure = state_file.execute(|_| Err::<(), _>(anyhow::anyhow!("disk full")));
     failure.await.unwrap_err();
     state_file.count_paid_references().await.unwrap();
     assert_eq!(

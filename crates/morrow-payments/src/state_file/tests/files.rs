@@ -2,13 +2,16 @@
 
 use super::*;
 use crate::Timestamp;
+use crate::engine::HistoryScan;
 
-fn list_history(tables: &mut Tables, time: Timestamp) -> BTreeSet<String> {
-    let mut next_page = Some(HistoryScan::new(&tables.account.network, time));
+fn list_history(engine: &mut Engine, time: Timestamp) -> BTreeSet<String> {
+    let mut next_page = Some(HistoryScan::Since(time));
     let mut references = BTreeSet::new();
     while let Some(scan) = next_page {
-        let page = tables.visit_history_page(scan, |payment| {
-            references.extend(payment.reference.map(|it| it.as_str().to_owned()));
+        let page = engine.visit_history_page(scan, |payment| {
+            if *payment.times.end() >= time || payment.unfinished_file.is_some() {
+                references.extend(payment.reference.map(|it| it.as_str().to_owned()));
+            }
         });
         next_page = page.unwrap();
     }
@@ -18,9 +21,9 @@ fn list_history(tables: &mut Tables, time: Timestamp) -> BTreeSet<String> {
 #[test]
 fn converted_payment_counts_as_paid_at_any_time_of_its_slot() {
     let fixture = Fixture::load(5);
-    fixture.run_transaction(|tables| {
+    fixture.run_transaction(|engine| {
         let mut row = fixture.read_orders().remove(3);
-        let Decision::Paid(paid) = decision::decide_order(tables, &row).unwrap() else {
+        let Decision::Paid(paid) = decision::decide_order(engine, &row).unwrap() else {
             panic!("reference {} was lost", row.reference);
         };
         let (start_ms, end_ms) = fixture
@@ -36,10 +39,10 @@ fn converted_payment_counts_as_paid_at_any_time_of_its_slot() {
             row.origin = Origin::File {
                 created: Timestamp(created_ms),
             };
-            let decision = describe_decision(tables, &row);
+            let decision = describe_decision(engine, &row);
             assert!(decision.starts_with(expected), "{decision}");
         }
-        assert!(list_history(tables, Timestamp(end_ms)).contains("2027-01-05"));
+        assert!(list_history(engine, Timestamp(end_ms)).contains("2027-01-05"));
     });
 }
 
@@ -47,22 +50,22 @@ fn converted_payment_counts_as_paid_at_any_time_of_its_slot() {
 fn history_has_the_rows_of_an_older_file_until_they_are_finished_or_abandoned() {
     let (created, later) = (Timestamp(1), Timestamp(u64::MAX));
     let fixture = Fixture::load(5);
-    let first_id = fixture.run_transaction(|tables| {
+    let first_id = fixture.run_transaction(|engine| {
         let ids = Vec::from_iter((0..5000).map(|index| {
             let mut row = create_order(&format!("row-{index}"), 1);
             row.origin = Origin::File { created };
-            Settlement::from(&send_order(tables, &row)).id
+            Settlement::from(&send_order(engine, &row)).id
         }));
-        // This gives each attempt a new row id.
-        tables.skip_blocks(Height(1000)).unwrap();
+        // This rewrites each attempt.
+        engine.skip_blocks(Height(1000)).unwrap();
         ids[0]
     });
-    fixture.run_transaction(|tables| {
-        assert_eq!(list_history(tables, later).len(), 5000);
-        tables.finish_file_rows(0, |id| *id == first_id).unwrap();
-        assert_eq!(list_history(tables, later).len(), 4999);
-        assert!(!tables.abandon_file(later) && tables.abandon_file(created));
-        assert!(list_history(tables, later).is_empty());
-        assert_eq!(list_history(tables, created).len(), 5005);
+    fixture.run_transaction(|engine| {
+        assert_eq!(list_history(engine, later).len(), 5000);
+        engine.finish_file_rows(|id| *id == first_id).unwrap();
+        assert_eq!(list_history(engine, later).len(), 4999);
+        assert!(!engine.abandon_file(later) && engine.abandon_file(created));
+        assert!(list_history(engine, later).is_empty());
+        assert_eq!(list_history(engine, created).len(), 5005);
     });
 }

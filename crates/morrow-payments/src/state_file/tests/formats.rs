@@ -17,14 +17,14 @@ fn formats_4_and_5_keep_their_payments_attempts_receipts_and_cursor() {
         let verifier = Genesis::load(&fixture.directory.path().join("genesis.json"))
             .unwrap()
             .1;
-        fixture.run_transaction(|tables| {
-            assert_eq!(tables.get_paid_count().unwrap(), 5);
+        fixture.run_transaction(|engine| {
+            assert_eq!(engine.get_paid_count(), 5);
             let mut receipts = Vec::new();
             for (order, line) in fixture.read_orders().iter().zip(results.lines()) {
-                let (id, sequence) = match decision::decide_order(tables, order).unwrap() {
+                let (id, sequence) = match decision::decide_order(engine, order).unwrap() {
                     Decision::Paid(paid) => {
-                        assert!(tables.get_cursor().next_height > paid.height);
-                        if let Some(stored) = tables.get_receipt(paid).unwrap() {
+                        assert!(engine.get_cursor().next_height > paid.height);
+                        if let Some(stored) = engine.get_receipt(paid).unwrap() {
                             stored.receipt.verify(&fixture.network, &verifier).unwrap();
                             receipts.push(paid.sequence);
                         }

@@ -149,13 +149,13 @@ impl Model {
         let blocks = self.log.get(first_height.0 as usize - 1..last_height);
         let blocks = blocks.unwrap_or_default().to_vec();
         let last = blocks.last().context("the page is empty")?.clone();
-        let commit = self.state_file.execute(move |tables| {
+        let commit = self.state_file.execute(move |engine| {
             for (_, receipt) in blocks.iter().flat_map(|it| &it.payment) {
-                tables.settle_transfer(receipt, false)?;
+                engine.settle_transfer(receipt, false)?;
             }
             let header = &last.header;
-            tables.advance_cursor(first_height, header.height.plus(1), header.timestamp_ms)?;
-            tables.get_cursor().record_last_block(header);
+            engine.advance_cursor(first_height, header.height.plus(1), header.timestamp_ms)?;
+            engine.get_cursor().record_last_block(header);
             Ok(())
         });
         commit.await
@@ -313,10 +313,10 @@ impl LogSource for Model {
 }
 
 fn sign_payments(fixture: &Fixture) -> Vec<(Order, Transfer)> {
-    fixture.run_transaction(|tables| {
+    fixture.run_transaction(|engine| {
         Vec::from_iter((1..=STEP_COUNT as u64 + 2).map(|amount| {
             let order = create_order(&format!("model-{amount}"), amount);
-            let transfer = send_order(tables, &order).transfer;
+            let transfer = send_order(engine, &order).transfer;
             (order, transfer)
         }))
     })

@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::decision::{self, Decision};
-use crate::{Order, Origin, Payment, Refusal};
+use crate::{Order, Origin, Payment, Refusal, Settlement};
 
 /// A copy of the files that a released binary wrote: five paid rows, and except in format 4 one
 /// without a result.
@@ -73,11 +73,10 @@ impl Fixture {
         StateFile::open(&self.path, &self.key, &self.network, true)
     }
 
-    fn run_transaction<T>(&self, job: impl FnOnce(&mut Tables) -> T) -> T {
-        let account = Account::new(&self.key, &self.network);
+    fn run_transaction<T>(&self, job: impl FnOnce(&mut Engine) -> T) -> T {
+        let account = Arc::new(Account::new(&self.key, &self.network));
         let mut file = Database::open(&self.path, &account, true).unwrap();
-        file.run_transaction(&account, |tables| Ok(job(tables)))
-            .unwrap()
+        file.run_transaction(|engine| Ok(job(engine))).unwrap()
     }
 
     fn read_orders(&self) -> Vec<Order> {
@@ -150,24 +149,25 @@ fn create_receipt(transfer: Transfer, height: Height) -> Receipt {
 
 /// Records an attempt, and returns the receipt that the network would send.
 #[track_caller]
-fn send_order(tables: &mut Tables, order: &Order) -> Receipt {
-    let Decision::Send(attempt) = start_attempt(tables, order).unwrap() else {
+fn send_order(engine: &mut Engine, order: &Order) -> Receipt {
+    let Decision::Send(attempt) = start_attempt(engine, order).unwrap() else {
         panic!("reference {} is not sent", order.reference);
     };
-    let height = Height(100 + tables.summary.next_row_id);
-    create_receipt(tables.account.sign_order(order, attempt).unwrap(), height)
+    let height =
+        Height(100 + engine.get_history_mark().attempt_number + engine.summary.next_row_id);
+    create_receipt(engine.account.sign_order(order, attempt).unwrap(), height)
 }
 
 #[track_caller]
-fn pay_order(tables: &mut Tables, order: &Order) -> Receipt {
-    let receipt = send_order(tables, order);
-    assert!(tables.settle_transfer(&receipt, false).unwrap());
+fn pay_order(engine: &mut Engine, order: &Order) -> Receipt {
+    let receipt = send_order(engine, order);
+    assert!(engine.settle_transfer(&receipt, false).unwrap());
     receipt
 }
 
 /// Returns the decision as a word, or the message of a refusal.
-fn describe_decision(tables: &mut Tables, order: &Order) -> String {
-    match decision::decide_order(tables, order).unwrap() {
+fn describe_decision(engine: &mut Engine, order: &Order) -> String {
+    match decision::decide_order(engine, order).unwrap() {
         Decision::Paid(_) => "paid".to_owned(),
         Decision::New(_) => "new".to_owned(),
         Decision::Send(_) => "sent".to_owned(),
@@ -176,15 +176,15 @@ fn describe_decision(tables: &mut Tables, order: &Order) -> String {
     }
 }
 
-fn start_attempt(tables: &mut Tables, order: &Order) -> Result<Decision> {
-    let decision = decision::decide_order(tables, order)?;
-    decision::record_attempt(tables, order, decision)
+fn start_attempt(engine: &mut Engine, order: &Order) -> Result<Decision> {
+    let decision = decision::decide_order(engine, order)?;
+    decision::record_attempt(engine, order, decision)
 }
 
 async fn decide_order(state_file: &StateFile, order: &Order) -> Decision {
     let order = order.clone();
     state_file
-        .execute(move |tables| decision::decide_order(tables, &order))
+        .execute(move |engine| decision::decide_order(engine, &order))
         .await
         .unwrap()
 }
@@ -256,7 +256,7 @@ async fn pending_file_guards_its_contents_until_a_repeat_is_allowed() {
         ..order.clone()
     };
     state_file
-        .execute(move |tables| start_attempt(tables, &repeat))
+        .execute(move |engine| start_attempt(engine, &repeat))
         .await
         .unwrap();
     assert!(matches!(
@@ -380,7 +380,7 @@ async fn format_3_keeps_its_payments_attempts_and_receipts() {
         let expected: Value = line.parse().unwrap();
         let (id, sequence) = match decide_order(&state_file, &order).await {
             Decision::Paid(paid) => {
-                let stored = state_file.execute(move |tables| tables.get_receipt(paid));
+                let stored = state_file.execute(move |engine| engine.get_receipt(paid));
                 receipt_count += stored.await.unwrap().iter().count();
                 (paid.id, Some(paid.sequence))
             }
@@ -409,7 +409,7 @@ async fn format_3_keeps_its_payments_attempts_and_receipts() {
 #[test]
 fn next_run_removes_only_its_own_files_of_a_killed_conversion() {
     let fixture = Fixture::load(3);
-    let account = Account::new(&fixture.key, &fixture.network);
+    let account = Arc::new(Account::new(&fixture.key, &fixture.network));
     let other_path = fixture.path.with_added_extension("copy");
     let list_paths = || {
         let entries = fs::read_dir(fixture.directory.path()).unwrap();
@@ -417,7 +417,7 @@ fn next_run_removes_only_its_own_files_of_a_killed_conversion() {
     };
     let [own_paths, other_paths] = [&fixture.path, &other_path].map(|path| {
         let (old_paths, mut paths) = (list_paths(), Vec::new());
-        let result = migration::replace_file(path, &account, |_| {
+        let result = migration::replace_file(path, &account, |_, _| {
             paths = list_paths();
             anyhow::bail!("the conversion is killed here")
         });
@@ -431,10 +431,7 @@ fn next_run_removes_only_its_own_files_of_a_killed_conversion() {
     fixture.assert_refused("an older release");
     assert!(own_paths.iter().all(|it| it.exists()));
     drop(holder);
-    assert_eq!(
-        fixture.run_transaction(|it| it.get_paid_count().unwrap()),
-        5
-    );
+    assert_eq!(fixture.run_transaction(|it| it.get_paid_count()), 5);
     assert!(!own_paths.iter().any(|it| it.exists()), "{own_paths:?}");
     assert!(other_paths.iter().all(|it| it.exists()));
 }

@@ -10,15 +10,15 @@ fn reader_of_a_closed_file_blocks_no_payment() {
     drop(fixture.open_state_file().unwrap());
     let reader = Connection::open(&fixture.path).unwrap();
     reader.execute_batch("BEGIN").unwrap();
-    let count_rows = || reader.query_one("SELECT count(*) FROM payments", (), |row| row.get(0));
-    assert_eq!(count_rows(), Ok(5));
+    let count_rows = || reader.query_one("SELECT count(*) FROM row_pages", (), |row| row.get(0));
+    assert_eq!(count_rows(), Ok(1));
     let order = create_order("a", 1);
-    fixture.run_transaction(|tables| pay_order(tables, &order));
+    fixture.run_transaction(|engine| pay_order(engine, &order));
     assert_eq!(
-        fixture.run_transaction(|tables| describe_decision(tables, &order)),
+        fixture.run_transaction(|engine| describe_decision(engine, &order)),
         "paid"
     );
-    assert_eq!(count_rows(), Ok(5));
+    assert_eq!(count_rows(), Ok(1));
 }
 
 #[tokio::test]
@@ -27,7 +27,7 @@ async fn log_of_a_killed_process_applies_only_to_its_own_file() {
     drop(fixture.open_state_file().unwrap());
     let backup = fs::read(&fixture.path).unwrap();
     let state_file = fixture.open_state_file().unwrap();
-    let payment = state_file.execute(|tables| Ok(pay_order(tables, &create_order("a", 1))));
+    let payment = state_file.execute(|engine| Ok(pay_order(engine, &create_order("a", 1))));
     payment.await.unwrap();
     for (is_restored, expected_count) in [(false, 6), (true, 5)] {
         let killed = Fixture::load(4);
@@ -39,7 +39,7 @@ async fn log_of_a_killed_process_applies_only_to_its_own_file() {
             fs::write(&killed.path, &backup).unwrap();
         }
         assert_eq!(
-            killed.run_transaction(|tables| tables.get_paid_count().unwrap()),
+            killed.run_transaction(|engine| engine.get_paid_count()),
             expected_count
         );
     }
@@ -48,9 +48,9 @@ async fn log_of_a_killed_process_applies_only_to_its_own_file() {
 #[test]
 fn rollback_journal_of_a_replaced_file_is_not_applied() {
     let (primary, standby) = (Fixture::load(4), Fixture::load(4));
-    primary.run_transaction(|tables| {
+    primary.run_transaction(|engine| {
         for index in 0..500 {
-            pay_order(tables, &create_order(&format!("row-{index}"), 1));
+            pay_order(engine, &create_order(&format!("row-{index}"), 1));
         }
     });
     let journal_path = standby.path.with_extension("state-journal");
@@ -65,7 +65,7 @@ fn rollback_journal_of_a_replaced_file_is_not_applied() {
     fs::copy(&primary.path, &standby.path).unwrap();
     let order = create_order("row-499", 1);
     assert_eq!(
-        standby.run_transaction(|tables| describe_decision(tables, &order)),
+        standby.run_transaction(|engine| describe_decision(engine, &order)),
         "paid"
     );
 }
@@ -75,11 +75,11 @@ fn rollback_journal_of_a_replaced_file_is_not_applied() {
 async fn is_refused_after_header(height: u64, offset_ms: i64) -> bool {
     const TIMESTAMP_MS: u64 = 1_900_000_000_000;
     let fixture = Fixture::load(4);
-    fixture.run_transaction(|tables| {
-        tables
+    fixture.run_transaction(|engine| {
+        engine
             .advance_cursor(Height(1), Height(101), TIMESTAMP_MS)
             .unwrap();
-        tables.advance_cursor(Height(101), Height(105), 0).unwrap();
+        engine.advance_cursor(Height(101), Height(105), 0).unwrap();
     });
     let header = LogHeader {
         timestamp_ms: TIMESTAMP_MS.strict_add_signed(offset_ms),
@@ -115,11 +115,11 @@ async fn header_that_contradicts_the_last_read_block_refuses_the_file() {
 #[tokio::test]
 async fn header_that_contradicts_a_payment_above_the_cursor_refuses_the_file() {
     let fixture = Fixture::load(4);
-    let mut header = fixture.run_transaction(|tables| {
-        let mut receipt = send_order(tables, &create_order("a", 1));
-        receipt.certified.header.height = tables.get_cursor().next_height.plus(5);
-        receipt.certified.header.timestamp_ms = tables.get_cursor().timestamp_ms + 5;
-        tables.settle_transfer(&receipt, false).unwrap();
+    let mut header = fixture.run_transaction(|engine| {
+        let mut receipt = send_order(engine, &create_order("a", 1));
+        receipt.certified.header.height = engine.get_cursor().next_height.plus(5);
+        receipt.certified.header.timestamp_ms = engine.get_cursor().timestamp_ms + 5;
+        engine.settle_transfer(&receipt, false).unwrap();
         receipt.certified.header
     });
     let state_file = fixture.open_state_file().unwrap();
@@ -132,9 +132,9 @@ async fn header_that_contradicts_a_payment_above_the_cursor_refuses_the_file() {
 #[tokio::test]
 async fn file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_it() {
     let fixture = Fixture::load(4);
-    let mut header = fixture.run_transaction(|tables| LogHeader {
-        timestamp_ms: tables.get_cursor().timestamp_ms,
-        ..create_header(tables.get_cursor().next_height.minus(1))
+    let mut header = fixture.run_transaction(|engine| LogHeader {
+        timestamp_ms: engine.get_cursor().timestamp_ms,
+        ..create_header(engine.get_cursor().next_height.minus(1))
     });
     let state_file = fixture.open_state_file().unwrap();
     state_file.check_headers(vec![header]).await.unwrap();

@@ -33,16 +33,16 @@ fn converted_payment_outlives_an_earlier_attempt_at_its_reference() {
         }
         fixture.append_entry(fixture.network.id, attempted, false);
         fixture.append_entry(paid_id, "RENT-17", true);
-        fixture.run_transaction(|tables| {
-            tables
+        fixture.run_transaction(|engine| {
+            engine
                 .advance_cursor(Height(1), Height(99), 2 * START_MS)
                 .unwrap();
-            assert!(tables.list_attempts().unwrap().is_empty());
+            assert!(engine.list_attempts().unwrap().is_empty());
         });
         fixture.network.id = paid_id;
-        fixture.run_transaction(|tables| {
+        fixture.run_transaction(|engine| {
             let [paid, other] =
-                ["RENT-17", "Rent-17"].map(|it| describe_decision(tables, &create_order(it, 1)));
+                ["RENT-17", "Rent-17"].map(|it| describe_decision(engine, &create_order(it, 1)));
             assert_eq!(paid, "paid");
             assert!(other.contains("another spelling"), "{other}");
         });
@@ -57,11 +57,11 @@ fn converted_attempt_stays_paid_with_and_without_padding() {
         orders[1].reference = format!("{}  ", orders[0].reference.as_str())
             .parse()
             .unwrap();
-        fixture.run_transaction(|tables| {
-            let receipt = pay_order(tables, &orders[sent_index]);
-            assert!(!tables.settle_transfer(&receipt, false).unwrap());
-            assert_eq!(orders.map(|it| describe_decision(tables, &it)), ["paid"; 2]);
-            assert_eq!(tables.get_cursor().unknown_id, None);
+        fixture.run_transaction(|engine| {
+            let receipt = pay_order(engine, &orders[sent_index]);
+            assert!(!engine.settle_transfer(&receipt, false).unwrap());
+            assert_eq!(orders.map(|it| describe_decision(engine, &it)), ["paid"; 2]);
+            assert_eq!(engine.get_cursor().unknown_id, None);
         });
     }
 }
@@ -69,7 +69,7 @@ fn converted_attempt_stays_paid_with_and_without_padding() {
 #[test]
 fn log_or_stored_receipt_restores_the_spelling_that_format_3_lost() {
     let receipt =
-        Fixture::load(3).run_transaction(|tables| pay_order(tables, &create_order("qR7", 1)));
+        Fixture::load(3).run_transaction(|engine| pay_order(engine, &create_order("qR7", 1)));
     let Settlement {
         id,
         height,
@@ -108,12 +108,12 @@ fn log_or_stored_receipt_restores_the_spelling_that_format_3_lost() {
             )
             .unwrap();
         drop(connection);
-        fixture.run_transaction(|tables| {
+        fixture.run_transaction(|engine| {
             if !is_stored {
-                tables.settle_transfer(&receipt, false).unwrap();
+                engine.settle_transfer(&receipt, false).unwrap();
             }
             let decisions =
-                ["Qr7", "qR7"].map(|it| describe_decision(tables, &create_order(it, 1)));
+                ["Qr7", "qR7"].map(|it| describe_decision(engine, &create_order(it, 1)));
             assert_eq!(
                 decisions,
                 ["new", "paid"],
@@ -134,14 +134,14 @@ async fn payment_of_unknown_spelling_is_given_to_no_reference_until_it_is_named(
             fields.sign(&fixture.network, &fixture.key).unwrap(),
             Height(99),
         );
-        fixture.run_transaction(|tables| {
+        fixture.run_transaction(|engine| {
             if has_attempt {
-                send_order(tables, &other);
+                send_order(engine, &other);
             }
-            tables.settle_transfer(&receipt, false).unwrap();
+            engine.settle_transfer(&receipt, false).unwrap();
             for is_repeat_allowed in [false, true] {
                 other.is_repeat_allowed = is_repeat_allowed;
-                assert!(describe_decision(tables, &other).contains("--assume-paid"));
+                assert!(describe_decision(engine, &other).contains("--assume-paid"));
             }
         });
         let (state_file, original) = (fixture.open_state_file().unwrap(), create_order("qR7", 1));
@@ -154,9 +154,9 @@ async fn payment_of_unknown_spelling_is_given_to_no_reference_until_it_is_named(
             .await
             .unwrap_err();
         drop(state_file);
-        fixture.run_transaction(|tables| {
+        fixture.run_transaction(|engine| {
             assert_eq!(
-                [original, other].map(|it| describe_decision(tables, &it)),
+                [original, other].map(|it| describe_decision(engine, &it)),
                 ["paid", "new"]
             );
         });
@@ -167,13 +167,13 @@ async fn payment_of_unknown_spelling_is_given_to_no_reference_until_it_is_named(
 async fn spelling_that_shares_an_id_stays_unknown_after_its_blocks_are_skipped() {
     for [forgotten, remaining] in [["inv-a", "INV-A"], ["INV-A", "inv-a"]] {
         let fixture = Fixture::load(4);
-        fixture.run_transaction(|tables| {
-            send_order(tables, &create_order("inv-a", 1));
+        fixture.run_transaction(|engine| {
+            send_order(engine, &create_order("inv-a", 1));
             let order = create_order("INV-A", 2);
-            send_order(tables, &order);
-            let state = decision::find_state(tables, &order.reference).unwrap();
+            send_order(engine, &order);
+            let state = decision::find_state(engine, &order.reference).unwrap();
             assert_eq!(state, Some(crate::ReferenceState::Attempted));
-            tables.skip_blocks(Height(1000)).unwrap();
+            engine.skip_blocks(Height(1000)).unwrap();
         });
         let (state_file, reference) = (
             fixture.open_state_file().unwrap(),
@@ -186,7 +186,7 @@ async fn spelling_that_shares_an_id_stays_unknown_after_its_blocks_are_skipped()
             .unwrap();
         let unknown = state_file.remove_expired_attempts().await.unwrap();
         assert_eq!(unknown, std::slice::from_ref(&reference));
-        let state = state_file.execute(move |tables| decision::find_state(tables, &reference));
+        let state = state_file.execute(move |engine| decision::find_state(engine, &reference));
         assert_eq!(state.await.unwrap(), None);
     }
 }

@@ -140,7 +140,7 @@ impl Arguments {
         key: &AccountKey,
         pay: impl AsyncFnOnce(&Payer) -> Result<()>,
     ) -> Result<()> {
-        morrow_payments::yield_to_services()?;
+        morrow_payments::defer_suspension()?;
         let files = self.account.open_payer_files(key, &self.connection).await?;
         let config = PayerConfig {
             timeout: self.get_timeout(),

@@ -6,6 +6,8 @@ use std::time::Duration;
 use rusqlite::Connection;
 
 use super::*;
+use crate::payments::sources::prune_blocks;
+use crate::payments::{SHORT_LIFETIME, wait_for_time};
 use crate::support::assert_failure;
 
 /// A hard link stands for a container that mounts only the file.
@@ -121,7 +123,7 @@ fn terminal_suspends_a_command_only_between_its_transactions() {
 }
 
 #[test]
-fn command_that_is_stopped_in_a_transaction_releases_the_gateway() {
+fn command_that_is_stopped_in_a_transaction_delays_no_payment() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "--timeout 20");
@@ -133,26 +135,80 @@ fn command_that_is_stopped_in_a_transaction_releases_the_gateway() {
         }
         send_signal(child.id(), Signal::CONT);
     }
-    let (status, _) = gateway.client.pay_reference("r1", 1);
+    assert_eq!(gateway.client.pay_reference("r1", 1).0, 200);
+    assert!(is_write_locked(&account));
     child.kill().unwrap();
     child.wait().unwrap();
-    assert_eq!(status, 200);
     network.run_json(&line);
     account.assert_paid(&network, (1..=1).chain(101..=30_000));
 }
 
-#[test]
-fn readiness_names_a_foreign_write_lock() {
-    let network = TestNetwork::start(&[]);
-    let account = Account::generate(&network, "bank");
-    let gateway = GatewayProcess::start(&network, &account, "");
+fn lock_state_file(account: &Account) -> Connection {
     let writer = Connection::open(&account.state_path).unwrap();
     writer.busy_timeout(TIMEOUT).unwrap();
     writer.execute_batch("BEGIN IMMEDIATE").unwrap();
-    gateway.client.wait_for_status("GET /readyz", 503);
-    gateway
-        .client
-        .assert_error("GET /readyz", "", 503, "write lock");
+    writer
+}
+
+#[test]
+fn payments_that_were_never_stored_are_not_repeated_after_a_kill() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    let slot_end_ms = account.get_slot_end_ms(&network);
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let writer = lock_state_file(&account);
+    let receipts = gateway.client.pay_until_acknowledged(1..=300);
+    wait_for_time(slot_end_ms + 2000);
+    assert_eq!(
+        gateway.client.try_request("GET /readyz", "").unwrap().0,
+        200
+    );
+    assert!(gateway.client.pay_until_acknowledged(1..=300) == receipts);
+    gateway.stop(Signal::KILL);
+    drop(writer);
+    let gateway = GatewayProcess::start(&network, &account, "");
+    assert!(gateway.client.pay_until_acknowledged(1..=300) == receipts);
+    assert_paid_once(&network, &account, 300, &receipts);
+}
+
+#[test]
+fn pruned_blocks_of_a_killed_gateway_are_not_skipped_without_a_confirmation() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate(&network, "bank");
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let writer = lock_state_file(&account);
+    let receipt = gateway.client.pay_until_acknowledged(1..=1).remove(0);
+    gateway.stop(Signal::KILL);
+    drop(writer);
+    prune_blocks(
+        &mut network,
+        4,
+        receipt["header"]["height"].as_u64().unwrap(),
+    );
+    let command = account.format_command("reconcile", &account.format_skip_flag(&network));
+    assert_failure(
+        &network.run_client(&command),
+        1,
+        "--ignore-unrecorded-attempts",
+    );
+    network.run_json(&(command + " --ignore-unrecorded-attempts"));
+    network.run_json(&account.format_single("r2", 2));
+}
+
+/// A gateway needs one commit after it has reached the end of the log.
+#[test]
+fn readiness_names_a_foreign_write_lock() {
+    let mut network = TestNetwork::initialize(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "");
+    gateway.client.wait_for_status("GET /healthz", 200);
+    let writer = lock_state_file(&account);
+    network.start_validators(0..4);
+    wait_until("the lock is named", || {
+        let (status, body) = gateway.client.try_request("GET /readyz", "").unwrap();
+        assert_eq!(status, 503);
+        body.contains("write lock")
+    });
     drop(writer);
     gateway.client.wait_for_status("GET /readyz", 200);
 }

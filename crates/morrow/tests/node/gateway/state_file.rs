@@ -6,6 +6,8 @@ use super::*;
 use crate::payments::SHORT_LIFETIME;
 use crate::payments::sources::{prune_blocks, restore_backups, start_with_backups};
 
+const COUNT_RECEIPTS: &str = "SELECT ifnull(sum(receipt_count), 0) FROM receipt_groups";
+
 /// Takes a backup as docs/payments.md describes.
 pub fn back_up_state(path: &std::path::Path) -> Vec<u8> {
     let directory = tempfile::tempdir().unwrap();
@@ -26,7 +28,7 @@ fn reader_blocks_no_payment_and_a_live_backup_replaces_a_killed_gateways_file() 
         Connection::open_with_flags(&account.state_path, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
     reader.execute_batch("BEGIN").unwrap();
     reader
-        .query_one("SELECT count(*) FROM payments", (), |_| Ok(()))
+        .query_one("SELECT count(*) FROM row_pages", (), |_| Ok(()))
         .unwrap();
     assert_eq!(gateway.client.pay_reference("r1", 1).0, 200);
     drop(reader);
@@ -127,7 +129,7 @@ fn command_stores_the_receipts_that_it_reads_for_a_stopped_gateway() {
         network.run_json(&(account.format_single("r4", 4) + &copy_flags));
         network.run_json(&account.format_command("reconcile", ""));
         let connection = Connection::open(&account.state_path).unwrap();
-        let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
+        let count = connection.query_one(COUNT_RECEIPTS, (), |row| row.get(0));
         assert_eq!(count, Ok(expected_count));
     }
 }
@@ -144,7 +146,7 @@ fn rebuilt_file_stores_the_receipts_of_the_earlier_payments() {
     ));
     network.run_json(&account.write_rows(&network, 4..=5));
     let connection = Connection::open(&account.state_path).unwrap();
-    let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
+    let count = connection.query_one(COUNT_RECEIPTS, (), |row| row.get(0));
     assert_eq!(count, Ok(3));
 }
 
@@ -160,7 +162,7 @@ fn backup_from_before_the_first_gateway_stores_its_receipts() {
     account.restore_state(&backup);
     network.run_json(&account.format_command("reconcile", ""));
     let connection = Connection::open(&account.state_path).unwrap();
-    let count = connection.query_one("SELECT count(*) FROM receipts", (), |row| row.get(0));
+    let count = connection.query_one(COUNT_RECEIPTS, (), |row| row.get(0));
     assert_eq!(count, Ok(3));
 }
 

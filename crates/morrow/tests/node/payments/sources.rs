@@ -524,8 +524,8 @@ fn gap_of_a_validator_without_retention_is_skipped_as_pruned() {
 
 /// Writes `value` to the nonzero fields at `indexes` of the `Anchors` in the state file at `path`.
 fn set_anchors(path: &std::path::Path, indexes: std::ops::Range<usize>, value: u64) {
-    // In a file without attempts, they follow the first network's `unknown_id` at this offset.
-    const UNKNOWN_ID_OFFSET: usize = 124;
+    // They follow the first network's `unknown_id` at this offset.
+    const UNKNOWN_ID_OFFSET: usize = 92;
     let connection = rusqlite::Connection::open(path).unwrap();
     let query = "SELECT summary FROM account";
     let mut summary: Vec<u8> = connection.query_one(query, (), |row| row.get(0)).unwrap();

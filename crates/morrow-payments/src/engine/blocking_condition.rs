@@ -4,7 +4,7 @@ use anyhow::Result;
 use morrow_crypto::Digest;
 use morrow_types::TransferId;
 
-use super::Tables;
+use super::Engine;
 
 /// Why the state file pays nothing until the user acts.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -19,7 +19,7 @@ pub enum BlockingCondition {
     UnknownId(TransferId),
 }
 
-impl Tables<'_> {
+impl Engine {
     /// An unused file gets its network here. Callers have read the log, so a mistaken genesis file
     /// does not count as the first use.
     pub fn find_blocking_condition(&mut self) -> Result<Option<BlockingCondition>> {
@@ -27,7 +27,7 @@ impl Tables<'_> {
         self.get_blocking_condition()
     }
 
-    pub(super) fn get_blocking_condition(&self) -> Result<Option<BlockingCondition>> {
+    pub fn get_blocking_condition(&self) -> Result<Option<BlockingCondition>> {
         if let Some(number) = (self.summary.current_network).filter(|it| *it != self.network_number)
         {
             return Ok(Some(BlockingCondition::OtherNetwork(
@@ -40,7 +40,7 @@ impl Tables<'_> {
     }
 
     /// Gives an unused file the account's network.
-    pub(super) fn adopt_network(&mut self) {
+    pub fn adopt_network(&mut self) {
         self.summary
             .current_network
             .get_or_insert(self.network_number);

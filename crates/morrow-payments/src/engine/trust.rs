@@ -1,7 +1,7 @@
 //! Keeps the group keys that a payer has learned, and withdraws what a new generation has lost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
@@ -9,10 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_types::{Height, KeptSegment, LogVerifier, TransferId, TrustRow};
 use serde::Serialize;
 
-use super::damage::OtherGeneration;
+use super::errors::OtherGeneration;
 use super::summary::NetworkState;
-use super::{Entry, StateFile, Tables};
-use crate::id::Tag;
+use super::{Engine, Entry, LostRow, RowBounds};
 
 /// The most lost payments that the log names one by one.
 const MAX_LOGGED_PAYMENTS: usize = 20;
@@ -37,24 +36,9 @@ pub struct LostPayment {
     pub sequence: u64,
 }
 
-impl StateFile {
+impl Engine {
     /// Gives `verifier` the file's group keys and the file those of `verifier`. If that has a later
     /// generation, the file enters it, and forgets the payments that it has withdrawn.
-    pub fn synchronize_trust(
-        &self,
-        verifier: Arc<LogVerifier>,
-    ) -> impl Future<Output = Result<()>> + use<> {
-        self.execute(move |tables| tables.synchronize_trust(&verifier))
-    }
-
-    /// Returns the withdrawn payments that have not been paid again.
-    pub async fn list_lost_payments(&self) -> Result<Vec<LostPayment>> {
-        self.execute(|tables| tables.list_lost_payments()).await
-    }
-}
-
-impl Tables<'_> {
-    /// See [`StateFile::synchronize_trust`].
     pub fn synchronize_trust(&mut self, verifier: &LogVerifier) -> Result<()> {
         // From here on, every transaction fails unless the file is in the account's generation.
         self.account
@@ -85,6 +69,7 @@ impl Tables<'_> {
                 self.withdraw_abandoned_blocks(&row.kept_segments)?;
             }
             self.withdraw_payments(height)?;
+            self.settled_transfers.clear();
             self.get_cursor().withdraw_blocks(height);
         }
         let rows = table.get_later_rows().to_vec();
@@ -93,7 +78,7 @@ impl Tables<'_> {
     }
 
     /// Another process may have moved the file into a generation that this one cannot verify.
-    pub(super) fn check_generation(&self) -> Result<()> {
+    pub fn check_generation(&self) -> Result<()> {
         let network = self.get_network(self.network_number);
         let generation = network
             .trust
@@ -115,21 +100,27 @@ impl Tables<'_> {
         if (cursor.iter_anchor_blocks()).all(|(height, ms)| is_kept(segments, height, ms..=ms)) {
             return Ok(());
         }
-        let mut kept_height = Height(0);
-        for row_id in self.list_paid_rows(Height(0))? {
-            let payment = self.describe_entry(&self.read_entry(row_id)?);
-            let height = payment
-                .settlement
-                .context("a paid row has no height")?
-                .height;
+        let (mut kept_heights, mut end_height) = (BTreeSet::new(), Height(u64::MAX));
+        for row_id in self.summary.first_row_id..self.summary.next_row_id {
+            let Some(row) = self
+                .read_row(row_id)?
+                .filter(|it| it.network_number == self.network_number)
+            else {
+                continue;
+            };
+            let (height, times) = (row.get_height(), self.describe_entry(&row).times);
             let anchor = cursor.iter_anchor_blocks().find(|it| it.0 == height);
-            let times = payment.times.start().0..=payment.times.end().0;
-            if !is_kept(segments, height, anchor.map_or(times, |(_, ms)| ms..=ms)) {
-                kept_height = kept_height.min(height.minus(1));
-                break;
+            let times_ms = anchor.map_or(times.start().0..=times.end().0, |(_, ms)| ms..=ms);
+            if is_kept(segments, height, times_ms) {
+                kept_heights.insert(height);
+            } else {
+                end_height = end_height.min(height);
             }
-            kept_height = height;
         }
+        let kept_height = kept_heights
+            .range(..end_height)
+            .next_back()
+            .map_or(Height(0), |it| *it);
         let entries = self.withdraw_payments(kept_height.plus(1))?;
         self.get_cursor().withdraw_blocks(kept_height.plus(1));
         // Some of them may be kept, so each stays an attempt until the log decides it.
@@ -137,72 +128,78 @@ impl Tables<'_> {
             self.insert_entry(Entry {
                 settlement: None,
                 timestamp_ms: None,
+                is_deferred: false,
                 ..entry
-            })?;
+            });
         }
         Ok(())
-    }
-
-    /// Returns the row ids of the payments from `first_height` on, in the order of the log.
-    fn list_paid_rows(&self, first_height: Height) -> Result<Vec<u64>> {
-        let query = "SELECT row_id FROM payments WHERE network = ? AND height >= ? ORDER BY height";
-        let mut query = self.connection.prepare(query)?;
-        let row_ids = query.query_map((self.network_number, first_height.0), |row| row.get(0))?;
-        Ok(row_ids.collect::<Result<_, _>>()?)
     }
 
     /// The result equals a backup from before `first_height`. So a replay of a withdrawn transfer, whose
     /// signature stays valid, is found in the log like the payment of another copy.
     fn withdraw_payments(&mut self, first_height: Height) -> Result<Vec<Entry>> {
-        let (connection, mut entries) = (self.connection, Vec::new());
-        let row_ids = self.list_paid_rows(first_height)?;
-        let mut copy = connection.prepare(
-            "INSERT INTO lost_payments SELECT network, tag, reference, id, height, sequence, receipt
-             FROM payments LEFT JOIN receipts USING (network, sequence) WHERE row_id = ?",
-        )?;
-        let mut removal =
-            connection.prepare("DELETE FROM receipts WHERE network = ? AND sequence = ?")?;
-        for (index, &row_id) in row_ids.iter().enumerate() {
-            let entry = self.read_entry(row_id)?;
-            copy.execute([row_id])?;
-            removal.execute((self.network_number, entry.settlement.map(|it| it.sequence)))?;
-            self.remove_entry(&entry)?;
-            if index < MAX_LOGGED_PAYMENTS {
-                let reference = entry.reference.as_ref().map(|it| it.as_str());
-                tracing::warn!(reference, id = %entry.id, "an acknowledged payment is lost");
+        let bounds = RowBounds {
+            height: first_height,
+            ..RowBounds::default()
+        };
+        let mut entries = Vec::new();
+        for row_id in self.find_first_row(bounds)?..self.summary.next_row_id {
+            if let Some(row) = self.read_row(row_id)?
+                && let Some(settlement) = row.settlement.filter(|it| it.height >= first_height)
+                && row.network_number == self.network_number
+            {
+                if self
+                    .find_payment(&row.tag)?
+                    .is_none_or(|it| it.row_id != row_id)
+                {
+                    self.remove_row(row_id);
+                    continue;
+                }
+                let reference = row.reference.as_ref().map(|it| it.as_str().to_owned());
+                if entries.len() < MAX_LOGGED_PAYMENTS {
+                    tracing::warn!(reference, id = %row.id, "an acknowledged payment is lost");
+                }
+                let payment = LostPayment {
+                    reference,
+                    id: row.id,
+                    height: settlement.height,
+                    sequence: settlement.sequence,
+                };
+                self.additions.lost_rows.push(LostRow {
+                    tag: row.tag,
+                    payment,
+                });
+                self.remove_entry(&row);
+                entries.push(row);
             }
-            entries.push(entry);
         }
-        if !row_ids.is_empty() {
+        let additions = &mut self.additions;
+        additions.withdrawn_height = additions
+            .withdrawn_height
+            .into_iter()
+            .chain([first_height])
+            .min();
+        (additions.receipts).retain(|_, it| it.certified.header.height < first_height);
+        if !entries.is_empty() {
             tracing::warn!(
                 "{} payments from height {first_height} on are lost. `morrow reconcile` lists them; submit each reference again to pay it",
-                row_ids.len()
+                entries.len()
             );
         }
         Ok(entries)
     }
 
-    fn list_lost_payments(&mut self) -> Result<Vec<LostPayment>> {
-        let connection = self.connection;
-        // Beside `max`, SQLite takes the other columns from the same row: a reference's latest loss.
-        let mut query = connection.prepare(
-            "SELECT tag, reference, id, height, sequence, max(rowid) FROM lost_payments
-             WHERE network = ? GROUP BY tag ORDER BY sequence",
-        )?;
-        let (mut rows, mut payments) = (query.query([self.network_number])?, Vec::new());
-        while let Some(row) = rows.next()? {
-            if self
-                .get_entry(&row.get::<_, Tag>(0)?)?
-                .is_none_or(|it| it.settlement.is_none())
-            {
-                payments.push(LostPayment {
-                    reference: row.get(1)?,
-                    id: TransferId::from_bytes(row.get(2)?)?,
-                    height: Height(row.get(3)?),
-                    sequence: row.get(4)?,
-                });
+    /// Returns the latest loss of each reference that has not been paid again.
+    pub fn list_lost_payments(&mut self) -> Result<Vec<LostPayment>> {
+        let mut rows = self.store.list_lost_rows(self.network_number)?;
+        rows.extend(self.iter_additions().flat_map(|it| &it.lost_rows).cloned());
+        let mut payments = Vec::new();
+        for (tag, payment) in BTreeMap::from_iter(rows.into_iter().map(|it| (it.tag, it.payment))) {
+            if self.find_payment(&tag)?.is_none() {
+                payments.push(payment);
             }
         }
+        payments.sort_by_key(|it| it.sequence);
         Ok(payments)
     }
 }

@@ -1,4 +1,4 @@
-//! The one row from which a transaction verifies everything else that it reads.
+//! The part of the state that each commit stores whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -9,34 +9,27 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{Height, LogHeader};
 use rangemap::{RangeMap, RangeSet};
-use rusqlite::Connection;
 
-use super::damage::{UnconfirmedCursor, create_damage_error};
-use super::index::IndexRoot;
+use super::errors::UnconfirmedCursor;
 use super::trust::StoredTrust;
 use crate::Timestamp;
 use crate::rotation::Retirement;
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
 /// gateway too.
-pub(super) const STORES_RECEIPTS: u32 = 1;
+pub const STORES_RECEIPTS: u32 = 1;
 /// `blocks_since_timestamp` is valid.
-pub(super) const HAS_TIMESTAMP_HEIGHT: u32 = 2;
+pub const HAS_TIMESTAMP_HEIGHT: u32 = 2;
 /// A certified header has contradicted the blocks that the file has read.
-pub(super) const HAS_LOST_BLOCKS: u32 = 4;
+pub const HAS_LOST_BLOCKS: u32 = 4;
 /// Format 4 did not record the block with `timestamp_ms`, which is assumed to be the last one read.
-pub(super) const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
+pub const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
 /// The file's gateway stores no receipts, so it needs none of another copy's payments either.
-pub(super) const OMITS_RECEIPTS: u32 = 16;
+pub const OMITS_RECEIPTS: u32 = 16;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub sender: PublicKey,
-    pub(super) index_root: IndexRoot,
-    pub(super) next_row_id: u64,
-    /// The rows of unpaid attempts. It exposes a stale copy of a row that has since been paid.
-    #[borsh(serialize_with = "encode_rows", deserialize_with = "decode_rows")]
-    pub(super) attempt_rows: RangeSet<u64>,
     /// By network number.
     pub networks: Vec<NetworkState>,
     /// The number of the only network on which the file may pay, once it has read a log.
@@ -46,19 +39,20 @@ pub struct Summary {
     pub may_lack_random_ids: bool,
     /// Migrated `.pending` files: the ids of single payments without a reference, by their contents.
     pub interrupted_payments: BTreeMap<[u8; 12], [u8; 16]>,
-    /// The spellings that were sent under the id of another spelling's attempt, by that id.
-    pub competing_attempts: BTreeMap<[u8; 16], BTreeMap<Box<str>, CompetingAttempt>>,
+    /// Whether any entry stems from format 1 or 2.
+    pub has_random_ids: bool,
+    /// Earlier rows are forgotten.
+    pub first_row_id: u64,
+    pub next_row_id: u64,
+    /// The rows that the log has corrected, or that a generation has withdrawn.
+    #[borsh(serialize_with = "encode_rows", deserialize_with = "decode_rows")]
+    pub removed_rows: RangeSet<u64>,
+    /// The marks of the services that may have sent attempts that are not stored.
+    pub service_ids: BTreeSet<u64>,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
-    pub(super) retirement: Option<Retirement>,
-}
-
-/// The fields in which a spelling's attempt differs from the entry whose id it shares.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct CompetingAttempt {
-    pub digest: [u8; 16],
-    pub fingerprint: i64,
+    pub retirement: Option<Retirement>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -69,13 +63,16 @@ pub struct NetworkState {
     /// The timestamp of one of those blocks, normally the last, or 0.
     pub timestamp_ms: u64,
     /// A set of the constants above.
-    pub(super) flags: u32,
+    pub flags: u32,
     /// The distance from the block with `timestamp_ms` to `next_height`.
-    pub(super) blocks_since_timestamp: u32,
+    pub blocks_since_timestamp: u32,
     /// A transfer of the key whose random id the file lacks.
     pub unknown_id: Option<[u8; 16]>,
     pub anchors: Anchors,
-    pub(super) trust: StoredTrust,
+    pub trust: StoredTrust,
+    pub paid_count: u64,
+    /// A block before this time may hold an attempt that a killed service has not stored.
+    pub unrecorded_until_ms: u64,
 }
 
 /// What ties the file to one history of the log after the block with `timestamp_ms` is pruned.
@@ -88,7 +85,7 @@ pub struct Anchors {
     /// The user has supplied or skipped the blocks below this height, so they need no confirmation.
     pub trusted_height: Height,
     /// The height and the digest of a block at which the cursor has stood, normally the last.
-    pub(super) last_block: Option<(Height, Digest)>,
+    pub last_block: Option<(Height, Digest)>,
     /// The height and the timestamp of each block that has supplied a payment offline, and has not
     /// been compared with the log. Nothing links it to the cursor or to the last transfer.
     pub imported_blocks: BTreeSet<(Height, u64)>,
@@ -105,13 +102,28 @@ impl Anchors {
 }
 
 impl NetworkState {
+    pub fn new(id: Digest) -> Self {
+        Self {
+            id,
+            next_height: Height(1),
+            timestamp_ms: 0,
+            flags: 0,
+            blocks_since_timestamp: 0,
+            unknown_id: None,
+            anchors: Anchors::default(),
+            trust: StoredTrust::default(),
+            paid_count: 0,
+            unrecorded_until_ms: 0,
+        }
+    }
+
     /// Returns the height of the block with `timestamp_ms`, if it is known.
     pub fn get_timestamp_height(&self) -> Option<Height> {
         self.has_flag(HAS_TIMESTAMP_HEIGHT)
             .then(|| self.next_height.minus(self.blocks_since_timestamp.into()))
     }
 
-    pub(super) fn set_heights(&mut self, next_height: Height, timestamp_height: Option<Height>) {
+    pub fn set_heights(&mut self, next_height: Height, timestamp_height: Option<Height>) {
         if timestamp_height != self.get_timestamp_height() {
             self.set_flag(IS_TIMESTAMP_HEIGHT_ASSUMED, false);
         }
@@ -177,11 +189,11 @@ impl NetworkState {
         }
     }
 
-    pub(super) fn has_flag(&self, flag: u32) -> bool {
+    pub fn has_flag(&self, flag: u32) -> bool {
         self.flags & flag != 0
     }
 
-    pub(super) fn set_flag(&mut self, flag: u32, is_set: bool) {
+    pub fn set_flag(&mut self, flag: u32, is_set: bool) {
         self.flags = if is_set {
             self.flags | flag
         } else {
@@ -191,45 +203,21 @@ impl NetworkState {
 }
 
 impl Summary {
-    pub(super) fn new(sender: PublicKey) -> Self {
+    pub fn new(sender: PublicKey) -> Self {
         Self {
             sender,
-            index_root: IndexRoot::default(),
+            has_random_ids: false,
+            first_row_id: 1,
             next_row_id: 1,
-            attempt_rows: RangeSet::new(),
+            removed_rows: RangeSet::new(),
             networks: Vec::new(),
             current_network: None,
             may_lack_random_ids: false,
             interrupted_payments: BTreeMap::new(),
-            competing_attempts: BTreeMap::new(),
+            service_ids: BTreeSet::new(),
             unfinished_rows: RangeMap::new(),
             retirement: None,
         }
-    }
-
-    pub(super) fn read_row(connection: &Connection) -> Result<Self> {
-        Ok(borsh::from_slice(&Self::read_bytes(connection)?)?)
-    }
-
-    /// Returns the verified encoding, in any format since 4.
-    pub(super) fn read_bytes(connection: &Connection) -> Result<Vec<u8>> {
-        let query = "SELECT summary, checksum, is_damaged FROM account";
-        let (bytes, checksum, is_damaged): (Vec<u8>, u32, bool) =
-            (connection.prepare_cached(query)?).query_one((), |row| row.try_into())?;
-        if is_damaged || crc32fast::hash(&bytes) != checksum {
-            let cause = "its summary has a wrong checksum, or records earlier damage";
-            return Err(create_damage_error(cause.to_owned()));
-        }
-        Ok(bytes)
-    }
-
-    /// Writes nothing if the row is unchanged, so that a reading transaction needs no sync.
-    pub(super) fn write_row(&self, connection: &Connection) -> Result<()> {
-        let bytes = borsh::to_vec(self)?;
-        let statement =
-            "UPDATE OR FAIL account SET summary = ?1, checksum = ?2 WHERE summary != ?1";
-        (connection.prepare_cached(statement)?).execute((&bytes, crc32fast::hash(&bytes)))?;
-        Ok(())
     }
 }
 

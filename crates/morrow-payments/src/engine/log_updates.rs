@@ -1,15 +1,14 @@
 //! Applies what the log shows to the entries and the cursor.
 
-use std::collections::HashSet;
-
 use anyhow::Result;
-use morrow_types::{Height, Receipt, TransferId};
+use morrow_types::{Height, Receipt, TransferId, TransferRef};
 
-use super::{Entry, KeyPrefix, Settlement, Tables};
+use super::summary::{OMITS_RECEIPTS, STORES_RECEIPTS};
+use super::{Engine, Entry, IndexKey, Settlement};
 use crate::id::get_tag;
 use crate::{Payment, Reference};
 
-impl Tables<'_> {
+impl Engine {
     /// Records that every transfer from `first_height` up to `next_height` is settled. The cursor
     /// advances only if that leaves no gap. `timestamp_ms` is that of the block before
     /// `next_height`, or 0.
@@ -39,34 +38,32 @@ impl Tables<'_> {
     }
 
     /// Moves the cursor to `height`, on the user's word that no other state file paid below it.
-    /// This file's own attempts stay unknown.
-    pub fn skip_blocks(&mut self, height: Height) -> Result<()> {
+    /// This file's own attempts stay unknown. Returns false, and changes nothing, if it may lack some.
+    pub fn skip_blocks(&mut self, height: Height) -> Result<bool> {
         if height > self.get_cursor().next_height {
+            if self.may_lack_attempts() {
+                return Ok(false);
+            }
             for entry in self.remove_expired_attempts()? {
-                self.replace_entry(entry, |entry| entry.needs_proof = true)?;
+                self.replace_entry(entry, |entry| entry.needs_proof = true);
             }
             self.get_cursor().set_heights(height, None);
         }
         self.get_cursor().trust_read_blocks();
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the attempts that remain.
     pub fn remove_expired_attempts(&mut self) -> Result<Vec<Entry>> {
         let (expired, remaining): (Vec<_>, _) =
             (self.list_attempts()?.into_iter()).partition(|entry| self.is_expired(entry));
-        expired.iter().try_for_each(|it| self.remove_entry(it))?;
-        let ids = HashSet::<_>::from_iter(remaining.iter().map(|it| it.id.as_bytes()));
-        if self.summary.current_network == Some(self.network_number) {
-            (self.summary.competing_attempts).retain(|id, _| ids.contains(id));
-        }
+        expired.iter().for_each(|it| self.remove_entry(it));
         Ok(remaining)
     }
 
     /// Removes the attempt `entry`. A spelling that was sent under the same id takes its row.
-    pub fn forget_attempt(&mut self, entry: Entry) -> Result<()> {
-        let attempts = self.summary.competing_attempts.get_mut(entry.id.as_bytes());
-        let Some((text, attempt)) = attempts.and_then(|it| it.pop_first()) else {
+    pub fn forget_attempt(&mut self, mut entry: Entry) {
+        let Some((text, attempt)) = entry.competitors.pop_first() else {
             return self.remove_entry(&entry);
         };
         let reference = Reference(text);
@@ -74,14 +71,15 @@ impl Tables<'_> {
             entry.field_digests = None;
             (entry.reference, entry.is_exact) = (Some(reference), true);
             (entry.digest, entry.fingerprint) = (attempt.digest, Some(attempt.fingerprint));
-        })
+        });
     }
 
     /// Removes the attempt with `id`, which is proven never to be ordered.
     pub fn remove_attempt_by_id(&mut self, id: TransferId) -> Result<()> {
         let entry = self.find_entry_by_id(id)?;
         let attempt = entry.filter(|entry| entry.id == id && entry.settlement.is_none());
-        attempt.map_or(Ok(()), |entry| self.remove_entry(&entry))
+        attempt.inspect(|entry| self.remove_entry(entry));
+        Ok(())
     }
 
     /// Records a verified receipt of the account. Returns whether it settled a reference. With
@@ -93,9 +91,16 @@ impl Tables<'_> {
     /// Like [`Self::settle_transfer`], for a complete receipt from the log or an archive. It is also
     /// kept if a gateway may need it, because a gateway reads no block below the cursor.
     pub fn settle_logged_transfer(&mut self, receipt: &Receipt, is_stored: bool) -> Result<bool> {
-        self.apply_receipt(receipt, |tables, has_id| {
-            is_stored || tables.stores_receipt(has_id)
+        self.apply_receipt(receipt, |engine, has_id| {
+            is_stored || engine.stores_receipt(has_id)
         })
+    }
+
+    /// Returns whether a gateway may rely on this file for a receipt in the log. Unless the file
+    /// `has_id`, another copy has paid, and this file may be a backup that replaces a gateway's.
+    fn stores_receipt(&self, has_id: bool) -> bool {
+        let network = self.get_network(self.network_number);
+        network.has_flag(STORES_RECEIPTS) || !(has_id || network.has_flag(OMITS_RECEIPTS))
     }
 
     /// The second argument of `is_stored` is whether an entry has the id of `receipt`.
@@ -131,7 +136,7 @@ impl Tables<'_> {
             return Ok(false);
         }
         if is_stored(self, entry.as_ref().is_some_and(|it| it.id == id)) {
-            self.put_receipt(receipt)?;
+            self.put_receipt(receipt);
         }
         // The rows of older formats had no checksums and no proof of their spelling, so the log
         // corrects them.
@@ -141,31 +146,33 @@ impl Tables<'_> {
             return Ok(false);
         }
         let is_new = settled.is_none();
-        let unnamed = Entry {
-            row_id: 0,
-            tag: get_tag(&id),
-            reference: None,
-            is_exact: false,
-            transfer: Some(receipt.transfer.clone()),
-            network_number: self.network_number,
-            id,
-            digest,
-            fingerprint: Some(payment.compute_fingerprint()),
-            field_digests: Some(payment.compute_field_digests()),
-            needs_proof: false,
-            settlement: Some(settlement),
-            timestamp_ms: Some(receipt.certified.header.timestamp_ms),
-        };
+        let transfer = receipt.transfer.to_ref();
         match entry {
-            Some(entry) => self.settle_entry(entry, unnamed, receipt)?,
-            None => _ = self.insert_entry(unnamed)?,
+            Some(attempt)
+                if attempt.settlement.is_none()
+                    && attempt.digest == digest
+                    && self.is_signed_for_attempt(&attempt, transfer) =>
+            {
+                self.remove_entry(&attempt);
+                self.insert_entry(attempt.into_payment(receipt));
+            }
+            entry => {
+                let mut paid =
+                    Entry::from_payment(self.network_number, id, &payment).into_payment(receipt);
+                paid.transfer = Some(receipt.transfer.clone());
+                if let Some(entry) = entry {
+                    self.remove_entry(&entry);
+                    self.copy_reference(entry, &mut paid, transfer);
+                }
+                self.insert_entry(paid);
+            }
         }
         Ok(is_new)
     }
 
     /// Returns whether `receipt` adds nothing to `entry`, which has its settlement.
     fn is_complete(&self, entry: &Entry, receipt: &Receipt) -> bool {
-        let (account, transfer) = (self.account, receipt.transfer.to_ref());
+        let (account, transfer) = (&self.account, receipt.transfer.to_ref());
         entry.is_exact
             || entry.transfer.is_some()
             || (entry.reference.is_some()
@@ -174,22 +181,23 @@ impl Tables<'_> {
                     || account.is_signed_for(transfer, account.network.id, None)))
     }
 
-    /// Replaces `entry` with `paid`, which keeps the reference unless another spelling won the id.
-    fn settle_entry(&mut self, entry: Entry, mut paid: Entry, receipt: &Receipt) -> Result<()> {
-        let (account, transfer) = (self.account, receipt.transfer.to_ref());
+    /// Returns whether `transfer`, which has the digest of `attempt`, also has its spelling.
+    pub(super) fn is_signed_for_attempt(&self, attempt: &Entry, transfer: TransferRef) -> bool {
+        let (account, reference) = (&self.account, attempt.reference.as_ref());
+        attempt.is_exact
+            && attempt.network_number == self.network_number
+            && (reference.is_some_and(|it| account.is_in_flight(transfer, it))
+                || account.is_signed_for(transfer, account.network.id, reference))
+    }
+
+    /// Gives `paid` the reference of `entry`, unless another spelling won the id.
+    fn copy_reference(&self, entry: Entry, paid: &mut Entry, transfer: TransferRef) {
+        let account = &self.account;
         let is_signed_for =
             |reference| account.is_signed_for(transfer, account.network.id, reference);
-        let is_attempted = entry.is_exact
-            && entry.settlement.is_none()
-            && (entry.network_number, entry.digest) == (paid.network_number, paid.digest);
-        let is_exact = (is_attempted && account.is_in_flight(transfer))
-            || (entry.reference.is_some()
-                && !entry.has_random_id()
-                && is_signed_for(entry.reference.as_ref()));
-        if is_attempted && is_exact {
-            return self.settle_attempt(entry, receipt);
-        }
-        self.remove_entry(&entry)?;
+        let is_exact = entry.reference.is_some()
+            && !entry.has_random_id()
+            && is_signed_for(entry.reference.as_ref());
         // No other spelling has a random id, and only an earlier release's attempt lacks a spelling.
         let is_own_transfer = is_exact
             || (entry.has_random_id() && entry.id == paid.id)
@@ -198,7 +206,6 @@ impl Tables<'_> {
             (paid.tag, paid.is_exact, paid.transfer) = (entry.tag, is_exact, None);
             paid.reference = entry.reference;
         }
-        self.insert_entry(paid).map(drop)
     }
 
     /// Returns the entry of the reference that `id` pays.
@@ -210,6 +217,9 @@ impl Tables<'_> {
         }
         let number = self.network_number;
         let is_match = |entry: &Entry| (entry.id, entry.network_number) == (id, number);
-        self.find_entry(KeyPrefix::from_random_id(&id), is_match)
+        Ok(self
+            .list_random_id_entries(|| IndexKey::from_random_id(&id))?
+            .into_iter()
+            .find(is_match))
     }
 }

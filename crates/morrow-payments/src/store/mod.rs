@@ -1,0 +1,107 @@
+//! Stores an engine's commits as immutable pages. SQLite only makes a commit atomic, and lets several
+//! processes and a backup share the file: a payment changes no page that an earlier commit has written.
+
+mod entries;
+mod filter;
+mod index;
+mod page;
+mod reader;
+mod receipt_group;
+mod receipts;
+mod run;
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use entries::EntryCodec;
+use index::Index;
+use morrow_types::encode;
+use page::{ATTEMPT_PAGES, ROW_PAGES};
+pub use reader::StoreReader;
+use rusqlite::Connection;
+
+use crate::engine::errors::create_damage_error;
+use crate::engine::summary::Summary;
+use crate::engine::{AttemptUpdate, Commit, RowBounds};
+
+/// A read decodes a whole page.
+const ROWS_PER_PAGE: usize = 64;
+
+/// Identifies the pages of one version.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// Random, and new in each commit.
+    pub version: u64,
+    index: Index,
+    /// The maxima over all rows. Each page of rows starts with those up to its end.
+    row_bounds: RowBounds,
+    /// The updates that give the recorded attempts, oldest first.
+    attempt_page_ids: Vec<u64>,
+}
+
+pub fn create_tables(connection: &Connection, summary: &Summary) -> Result<()> {
+    connection.execute_batch(include_str!("schema.sql"))?;
+    connection.execute_batch("DELETE FROM account; INSERT INTO account VALUES (x'', 0, 0)")?;
+    Manifest::default().write_root(connection, summary)
+}
+
+/// Returns the verified contents of `account`, in any format since 4.
+pub fn read_root(connection: &Connection) -> Result<Vec<u8>> {
+    let query = "SELECT summary, checksum, is_damaged FROM account";
+    let (bytes, checksum, is_damaged): (Vec<u8>, u32, bool) =
+        (connection.prepare_cached(query)?).query_one((), |row| row.try_into())?;
+    if is_damaged || crc32fast::hash(&bytes) != checksum {
+        let cause = "its summary has a wrong checksum, or records earlier damage";
+        return Err(create_damage_error(cause.to_owned()));
+    }
+    Ok(bytes)
+}
+
+impl Manifest {
+    /// `connection` must be in a transaction, which found the pages of this manifest.
+    pub fn write_commit(&mut self, connection: &Connection, commit: &Commit) -> Result<()> {
+        let (summary, additions) = (&commit.summary, &commit.additions);
+        for rows in additions.rows.chunks(ROWS_PER_PAGE) {
+            rows.iter()
+                .for_each(|row| self.row_bounds.raise_to_row(row));
+            let (mut bytes, mut codec) =
+                (encode(&self.row_bounds), EntryCodec::new(summary.sender));
+            (rows.iter()).try_for_each(|row| codec.encode_entry(row, &mut bytes))?;
+            ROW_PAGES.write_page(connection, rows[0].row_id, 0, bytes)?;
+        }
+        let items = Vec::from_iter(additions.keys.iter().copied());
+        (self.index).add_items(connection, &items, summary.first_row_id)?;
+        receipts::withdraw_receipts(connection, commit)?;
+        receipts::write_receipts(connection, commit)?;
+        if let Some(update) = &commit.attempts {
+            self.write_attempts(connection, update, EntryCodec::new(summary.sender))?;
+        }
+        self.write_root(connection, summary)
+    }
+
+    fn write_attempts(
+        &mut self,
+        connection: &Connection,
+        update: &AttemptUpdate,
+        mut codec: EntryCodec,
+    ) -> Result<()> {
+        if update.is_complete {
+            self.attempt_page_ids.clear();
+            connection.execute("DELETE FROM attempt_pages", ())?;
+        }
+        let (id, mut bytes) = (rand::random::<u64>() >> 1, Vec::new());
+        for (tag, attempt) in &update.changes {
+            (tag, attempt.is_some()).serialize(&mut bytes)?;
+            (attempt.iter()).try_for_each(|it| codec.encode_entry(it, &mut bytes))?;
+        }
+        self.attempt_page_ids.push(id);
+        ATTEMPT_PAGES.write_page(connection, id, 0, bytes)
+    }
+
+    /// The version comes last, so that a reader can compare it without decoding the rest.
+    fn write_root(&self, connection: &Connection, summary: &Summary) -> Result<()> {
+        let bytes = encode(&(summary, self, self.version));
+        let statement = "UPDATE OR FAIL account SET summary = ?, checksum = ?";
+        (connection.prepare_cached(statement)?).execute((&bytes, crc32fast::hash(&bytes)))?;
+        Ok(())
+    }
+}

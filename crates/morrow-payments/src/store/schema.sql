@@ -1,0 +1,46 @@
+-- One row. `summary` holds the cursors and the manifest, from which every page is found.
+CREATE TABLE IF NOT EXISTS account (
+    summary BLOB NOT NULL,
+    checksum INTEGER NOT NULL,
+    -- Set when a read finds damage, so that every later command refuses the file too.
+    is_damaged INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+-- A page never changes, and ends with its checksum. That of payments has the id of its first row.
+CREATE TABLE row_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
+CREATE TABLE index_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
+CREATE TABLE attempt_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
+
+CREATE TABLE receipt_groups (
+    -- Null once a generation has withdrawn the block. The group may be the last copy of its transfers.
+    network INTEGER,
+    height INTEGER NOT NULL,
+    first_sequence INTEGER NOT NULL,
+    last_sequence INTEGER NOT NULL,
+    timestamp_ms INTEGER NOT NULL,
+    receipt_count INTEGER NOT NULL,
+    page BLOB NOT NULL
+) STRICT;
+CREATE INDEX receipt_sequences ON receipt_groups (network, height, last_sequence, first_sequence);
+
+-- The receipts that formats 3 to 5 have stored.
+CREATE TABLE IF NOT EXISTS receipts (
+    network INTEGER NOT NULL,
+    sequence INTEGER NOT NULL,
+    receipt BLOB NOT NULL,
+    -- Null for a receipt from format 3, which is verified before its first use.
+    checksum INTEGER,
+    UNIQUE (network, sequence)
+) STRICT;
+
+-- For reports only: the payments whose blocks a generation has withdrawn.
+CREATE TABLE lost_payments (
+    network INTEGER NOT NULL,
+    tag BLOB NOT NULL,
+    reference TEXT,
+    id BLOB NOT NULL,
+    height INTEGER NOT NULL,
+    sequence INTEGER NOT NULL,
+    -- The withdrawn row of `receipts`, if any.
+    receipt BLOB
+) STRICT;
