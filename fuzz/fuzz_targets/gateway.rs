@@ -30,7 +30,7 @@ fn check_order(order: &Order, value: &Value) {
 }
 
 fn check_input(bytes: &[u8]) {
-    if let Ok(reference) = parse_lookup(bytes) {
+    if let Ok((reference, _)) = parse_lookup(bytes) {
         assert_eq!(parse_value(bytes)["reference"], reference.as_str());
     }
     if let Ok(order) = parse_order(bytes) {

@@ -53,6 +53,8 @@ pub struct Settings {
 pub struct Limits {
     /// The most payments and lookups in progress.
     pub max_pending_count: usize,
+    /// Whether a request without `created_at` is invalid.
+    pub requires_creation_time: bool,
 }
 
 /// The state that a request uses, with the settings of one reload.
@@ -60,6 +62,7 @@ struct Gateway {
     client: Client,
     payer: Payer,
     credentials: Credentials,
+    limits: Limits,
     capacity: Arc<Capacity>,
     metrics: Arc<Metrics>,
     shutdown: CancellationToken,
@@ -78,6 +81,7 @@ impl Server {
             client: settings.client,
             payer: settings.payer,
             credentials: settings.credentials,
+            limits,
             capacity: Capacity::new(limits.max_pending_count).into(),
             metrics: Metrics::new()?.into(),
             shutdown: CancellationToken::new(),
@@ -105,6 +109,7 @@ impl Server {
             client: settings.client,
             payer: settings.payer,
             credentials: settings.credentials,
+            limits: previous.limits,
             capacity: previous.capacity.clone(),
             metrics: previous.metrics.clone(),
             shutdown: previous.shutdown.clone(),

@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, StreamExt};
 use morrow_client::ReceiptFile;
-use morrow_payments::{Order, PaymentStatus, Reference, ReferenceState, Settlement};
+use morrow_payments::{Order, Origin, PaymentStatus, Reference, ReferenceState, Settlement};
 use morrow_types::Receipt;
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
@@ -47,8 +47,29 @@ struct BatchEntry<'a> {
     error: Option<&'a ApiError>,
 }
 
+impl Gateway {
+    /// It precedes the parsing and the signing, so that a refusal costs little.
+    fn check_load(&self) -> Result<(), ApiError> {
+        if self.payer.is_overloaded() {
+            return Err(ErrorCode::Overloaded
+                .with_message("payments arrive faster than the gateway can sign and send them"));
+        }
+        Ok(())
+    }
+
+    fn check_request(&self, origin: Origin) -> Result<(), ApiError> {
+        if self.limits.requires_creation_time && origin == Origin::Program {
+            return Err(ErrorCode::InvalidRequest.with_message(
+                "created_at is required, because the gateway has a reference window",
+            ));
+        }
+        Ok(())
+    }
+}
+
 pub async fn post_payment(State(server): State<Server>, body: Body) -> Result<Response, ApiError> {
     let gateway = server.get_gateway();
+    gateway.check_load()?;
     let (body, body_permit) = gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?;
     let orders = [parse_order(&body)?].into();
     drop(body);
@@ -58,6 +79,7 @@ pub async fn post_payment(State(server): State<Server>, body: Body) -> Result<Re
 
 pub async fn post_batch(State(server): State<Server>, body: Body) -> Result<Response, ApiError> {
     let gateway = server.get_gateway();
+    gateway.check_load()?;
     let (body, body_permit) = gateway.capacity.read_body(body, MAX_BATCH_BYTES).await?;
     let parser = spawn_blocking(move || parse_batch(&body));
     let orders: Arc<[Order]> = parser.await.context("cannot parse the batch")??.into();
@@ -82,20 +104,27 @@ pub async fn post_batch(State(server): State<Server>, body: Body) -> Result<Resp
 
 pub async fn post_lookup(State(server): State<Server>, body: Body) -> Result<Response, ApiError> {
     let gateway = server.get_gateway();
-    let reference = parse_lookup(&gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?.0)?;
+    let (reference, origin) =
+        parse_lookup(&gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?.0)?;
+    gateway.check_request(origin)?;
     let (permit, limit) = (
         gateway.capacity.payments.acquire_permit(1)?,
         gateway.payer.get_timeout(),
     );
-    let lookup = server.run_with_current_settings(|gateway| look_up_payment(gateway, &reference));
+    let lookup =
+        server.run_with_current_settings(|gateway| look_up_payment(gateway, &reference, origin));
     let result = timeout(limit + TIMEOUT_MARGIN, lookup).await;
     let receipt =
         result.with_context(|| format!("the lookup has no result within {limit:?}"))??;
     create_response(&receipt, permit)
 }
 
-async fn look_up_payment(gateway: Arc<Gateway>, reference: &Reference) -> PaymentResult {
-    match gateway.payer.look_up_reference(reference.clone()).await? {
+async fn look_up_payment(
+    gateway: Arc<Gateway>,
+    reference: &Reference,
+    origin: Origin,
+) -> PaymentResult {
+    match gateway.payer.look_up_reference(reference.clone(), origin).await? {
         ReferenceState::Paid(settlement) => {
             let receipt = fetch_receipt(&gateway, settlement, Instant::now() + FETCH_TIMEOUT).await?;
             Ok(ReceiptFile::new(gateway.client.get_network(), &receipt))
@@ -117,6 +146,7 @@ async fn pay_orders(
     body_permit: OwnedSemaphorePermit,
 ) -> Result<(Vec<PaymentResult>, OwnedSemaphorePermit), ApiError> {
     let gateway = server.get_gateway();
+    (orders.iter()).try_for_each(|it| gateway.check_request(it.origin))?;
     // The member may have left while the body arrived.
     gateway
         .check_token_member(gateway.get_followed_epoch())

@@ -22,6 +22,7 @@ pub const MAX_BATCH_COUNT: usize = 10_000;
 #[serde(deny_unknown_fields)]
 struct PaymentBody {
     reference: String,
+    created_at: Option<String>,
     receiver: String,
     amount: Option<Amount>,
     decimal_amount: Option<String>,
@@ -34,6 +35,7 @@ struct PaymentBody {
 #[serde(deny_unknown_fields)]
 struct LookupBody {
     reference: String,
+    created_at: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -55,8 +57,12 @@ pub fn parse_order(body: &[u8]) -> Result<Order, ApiError> {
 }
 
 /// Parses the body of a lookup.
-pub fn parse_lookup(body: &[u8]) -> Result<Reference, ApiError> {
-    parse_field("reference", &parse_json::<LookupBody>(body)?.reference)
+pub fn parse_lookup(body: &[u8]) -> Result<(Reference, Origin), ApiError> {
+    let body = parse_json::<LookupBody>(body)?;
+    Ok((
+        parse_field("reference", &body.reference)?,
+        parse_origin(body.created_at)?,
+    ))
 }
 
 /// Parses the body of a batch. One malformed payment fails all of it.
@@ -81,6 +87,13 @@ pub fn parse_block_range(query: &str) -> Result<FollowConfig, ApiError> {
         to_height: to_height.map(|height| Height(height.get())),
         ..FollowConfig::new(Height(from_height.get()))
     })
+}
+
+fn parse_origin(created_at: Option<String>) -> Result<Origin, ApiError> {
+    let created = created_at
+        .map(|text| parse_field("created_at", &text))
+        .transpose()?;
+    Ok(created.map_or(Origin::Program, |created| Origin::Request { created }))
 }
 
 fn parse_field<T: FromStr<Err: fmt::Display>>(name: &str, text: &str) -> Result<T, ApiError> {
@@ -126,7 +139,7 @@ impl PaymentBody {
                 currency,
                 memo,
             },
-            origin: Origin::Program,
+            origin: parse_origin(self.created_at)?,
             is_repeat_allowed: self.allow_repeat.unwrap_or(false),
         })
     }

@@ -7,7 +7,7 @@ use crate::engine::{CompetingAttempt, Engine, Entry, Settlement};
 use crate::id::{Tag, get_tag};
 use crate::payment::truncate_digest;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
-use crate::{Order, Origin, PaymentPolicy, PolicyViolation, Reference, Refusal};
+use crate::{Order, Origin, PaymentPolicy, PolicyViolation, Reference, Refusal, UnknownResult};
 
 /// What a record holds for a reference.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +33,7 @@ pub enum Decision {
     New(Tag),
     Send(Attempt),
     Invalid(PolicyViolation),
+    Unknown(UnknownResult),
 }
 
 impl Decision {
@@ -41,7 +42,7 @@ impl Decision {
         match self {
             Self::Paid(Settlement { id, .. }) | Self::Send(Attempt { id, .. }) => Some(get_tag(id)),
             Self::New(tag) => Some(*tag),
-            Self::Refused { .. } | Self::Invalid(_) => None,
+            Self::Refused { .. } | Self::Invalid(_) | Self::Unknown(_) => None,
         }
     }
 
@@ -91,6 +92,9 @@ pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
             return refuse(refuse_unknown_spelling(&entry)?, false);
         }
         Resolution::OtherSpelling { other, own_tag } => {
+            if forbids_spellings(engine, order.origin) {
+                return refuse(Refusal::ForbiddenSpelling(other.reference), false);
+            }
             let may_be_same = order.origin != Origin::Program || is_ambiguous(&other);
             if may_be_same && !order.is_repeat_allowed {
                 return refuse(Refusal::OtherSpelling(other.reference), false);
@@ -101,10 +105,15 @@ pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
             own_tag
         }
     };
-    match find_interrupted_payment(engine, order)? {
+    match (engine.check_window(order.origin)).or(find_interrupted_payment(engine, order)?) {
         Some(refusal) => refuse(refusal, false),
-        None => Ok(Decision::New(tag)),
+        None => Ok((engine.check_creation_lead(order.origin))
+            .map_or(Decision::New(tag), Decision::Unknown)),
     }
+}
+
+fn forbids_spellings(engine: &Engine, origin: Origin) -> bool {
+    engine.can_forget_payments() || matches!(origin, Origin::Request { .. })
 }
 
 /// Records the attempt to send, so it never returns `New`. `decision` must be the latest result of
@@ -152,7 +161,11 @@ pub fn record_attempt(engine: &mut Engine, order: &Order, decision: Decision) ->
 }
 
 /// Returns `None` for an attempt whose blocks were skipped, because it may be paid.
-pub fn find_state(engine: &mut Engine, reference: &Reference) -> Result<Option<ReferenceState>> {
+pub fn find_state(
+    engine: &mut Engine,
+    reference: &Reference,
+    origin: Origin,
+) -> Result<Option<ReferenceState>> {
     let entry = match resolve_reference(engine, reference)? {
         Resolution::Found(entry, _) => entry,
         Resolution::OtherSpelling { other, .. } if is_ambiguous(&other) => {
@@ -172,7 +185,12 @@ pub fn find_state(engine: &mut Engine, reference: &Reference) -> Result<Option<R
             return Ok(None);
         }
         Resolution::OtherSpelling { other, .. } if has_competed(&other, reference) => other,
-        _ => return Ok(Some(ReferenceState::Absent)),
+        _ => {
+            let refusal = engine.check_window(origin);
+            return Ok(Some(
+                refusal.map_or(ReferenceState::Absent, ReferenceState::Refused),
+            ));
+        }
     };
     Ok(match (check_network(engine, &entry), entry.settlement) {
         (Some(refusal), _) => Some(ReferenceState::Refused(refusal)),

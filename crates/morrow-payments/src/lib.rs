@@ -14,6 +14,7 @@
 //! verified, so neither does a damaged one.
 
 mod account;
+mod backlog;
 mod conflict;
 mod decimal;
 mod decision;
@@ -30,6 +31,8 @@ mod readiness;
 mod reference;
 mod rotation;
 mod run;
+#[cfg(test)]
+mod simulation;
 mod spelling;
 mod state_file;
 mod status;

@@ -7,17 +7,18 @@ use tokio::time::timeout;
 
 use crate::decision::find_state;
 use crate::log::{LogReader, MAX_FRESHNESS_WAIT};
-use crate::{Reference, ReferenceState, Timestamp, UnknownResult};
+use crate::{Origin, Reference, ReferenceState, Timestamp, UnknownResult};
 
 /// `logs` are `own_log` and those of the key's predecessors.
 pub async fn look_up_reference<'a>(
     own_log: &LogReader,
     logs: impl Iterator<Item = &'a LogReader>,
     reference: &Reference,
+    origin: Origin,
 ) -> Result<ReferenceState> {
     let mut lookups = FuturesUnordered::new();
     for log in logs {
-        lookups.push(look_up_in_log(log, reference));
+        lookups.push(look_up_in_log(log, reference, origin));
     }
     let mut combined = Ok(ReferenceState::Absent);
     while let Some(result) = lookups.next().await {
@@ -38,11 +39,15 @@ pub async fn look_up_reference<'a>(
     combined
 }
 
-async fn look_up_in_log(log: &LogReader, reference: &Reference) -> Result<ReferenceState> {
+async fn look_up_in_log(
+    log: &LogReader,
+    reference: &Reference,
+    origin: Origin,
+) -> Result<ReferenceState> {
     let read_state = || {
         let reference = reference.clone();
         log.state_file
-            .query(move |engine| find_state(engine, &reference))
+            .query(move |engine| find_state(engine, &reference, origin))
     };
     if let Some(state @ ReferenceState::Paid(_)) = read_state().await? {
         let check = timeout(MAX_FRESHNESS_WAIT, log.check_recorded_payments());

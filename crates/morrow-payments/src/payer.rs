@@ -132,6 +132,13 @@ impl Payer {
         self.log.run_with_timeout(Instant::now() + margin, future)
     }
 
+    /// Returns whether so many orders wait to be decided or signed that further ones should be refused.
+    pub fn is_overloaded(&self) -> bool {
+        self.submissions
+            .backlog
+            .is_overloaded(std::time::Instant::now())
+    }
+
     /// Returns the record.
     pub fn get_state_file(&self) -> &StateFile {
         &self.log.state_file
@@ -160,7 +167,9 @@ impl Payer {
         orders: Arc<[Order]>,
         started_at: Instant,
     ) -> Result<PaymentRun<'_>> {
-        let is_file = orders.iter().any(|order| order.origin != Origin::Program);
+        let is_file = orders
+            .iter()
+            .any(|order| order.origin.get_file_time().is_some());
         let mut run = self.create_run(orders);
         run.check_predecessors(started_at).await?;
         if self.catch_up.get() != Some(&Ok(())) {
@@ -228,8 +237,12 @@ impl Payer {
 
     /// Returns the state of `reference`. Unless it is paid, no receipt of it existed at the time of
     /// this call. Fails if the validators cannot show that in time.
-    pub async fn look_up_reference(&self, reference: Reference) -> Result<ReferenceState> {
-        crate::lookup::look_up_reference(&self.log, self.iter_logs(), &reference).await
+    pub async fn look_up_reference(
+        &self,
+        reference: Reference,
+        origin: Origin,
+    ) -> Result<ReferenceState> {
+        crate::lookup::look_up_reference(&self.log, self.iter_logs(), &reference, origin).await
     }
 
     /// Returns the receipt of `settlement`, from the record or else from the validators.

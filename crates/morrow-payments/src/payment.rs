@@ -41,6 +41,12 @@ pub struct Order {
 pub enum Origin {
     /// Any difference in the text makes another reference.
     Program,
+    /// Like `Program`, with the time that a reference window needs. Such a reference cannot be another
+    /// spelling of an earlier one, because two copies may disagree on whether that is forgotten.
+    Request {
+        /// When the payment was first requested. Every repeat has the same time.
+        created: Timestamp,
+    },
     /// A spreadsheet or a person may have rewritten the reference. See [`crate::FilePayment`].
     File {
         /// When the file was first made. Every rerun has the same time, also after an edit.
@@ -53,6 +59,13 @@ impl Origin {
     pub(crate) fn get_file_time(self) -> Option<Timestamp> {
         match self {
             Self::File { created } => Some(created),
+            Self::Program | Self::Request { .. } => None,
+        }
+    }
+
+    pub(crate) fn get_creation_time(self) -> Option<Timestamp> {
+        match self {
+            Self::File { created } | Self::Request { created } => Some(created),
             Self::Program => None,
         }
     }

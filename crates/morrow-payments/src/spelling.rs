@@ -33,7 +33,7 @@ pub fn resolve_reference(engine: &mut Engine, reference: &Reference) -> Result<R
     // These outlive the entry of the shared tag, which may be an attempt that expires.
     let mut entries = list_random_id_entries(engine, &normalized)?;
     entries.extend(shared.filter(|entry| !entry.has_random_id()));
-    if entries.is_empty() {
+    if entries.is_empty() && !engine.can_forget_payments() {
         return Ok(Resolution::Unused(shared_tag));
     }
     let own_tag = engine.account.tag_key.derive_spelling_tag(reference);
@@ -56,6 +56,7 @@ pub fn resolve_reference(engine: &mut Engine, reference: &Reference) -> Result<R
     };
     Ok(match entries.iter().find(is_unknown) {
         Some(entry) => Resolution::UnknownSpelling(entry.clone()),
+        None if entries.is_empty() => Resolution::Unused(shared_tag),
         None => Resolution::OtherSpelling {
             other: entries.remove(0),
             own_tag,

@@ -71,6 +71,12 @@ pub enum Refusal {
     UnknownSpelling(Settlement),
     #[error("is another spelling of the earlier reference {}", describe_reference(.0))]
     OtherSpelling(Option<Reference>),
+    #[error("is another spelling of the earlier reference {}, which a request with a creation time or a key with a reference window cannot have", describe_reference(.0))]
+    ForbiddenSpelling(Option<Reference>),
+    #[error(
+        "may have been paid before the reference window, so it needs a creation time of at least {0}. Search your ledger for an older payment, and never change its time"
+    )]
+    OutsideWindow(Timestamp),
     #[error("was paid on network {0}, and a key pays a reference once")]
     PaidOnOtherNetwork(Digest),
     #[error(
@@ -141,7 +147,8 @@ impl Refusal {
             Self::PendingWithOtherContents(_) => ("other_contents", Pending),
             Self::UnresolvedAttempt(_) => ("other_contents", Unknown),
             Self::UnknownSpelling(_) => ("unknown_spelling", Unknown),
-            Self::OtherSpelling(_) => ("other_spelling", Unknown),
+            Self::OtherSpelling(_) | Self::ForbiddenSpelling(_) => ("other_spelling", Unknown),
+            Self::OutsideWindow(_) => ("outside_window", Unknown),
             Self::PaidOnOtherNetwork(_) => ("other_network", Paid),
             Self::UnknownOnOtherNetwork(_) => ("other_network", Unknown),
             Self::Interrupted(_) => ("interrupted_payment", Unknown),
@@ -218,6 +225,13 @@ pub enum UnknownResult {
         latest: Timestamp,
     },
     #[error(
+        "its creation time {created} is far after the latest block's time {latest}, so this request sent nothing"
+    )]
+    RequestAfterLatestBlock {
+        created: Timestamp,
+        latest: Timestamp,
+    },
+    #[error(
         "the key has been replaced at {0}, so only its successor can pay a reference or show that it is unpaid"
     )]
     KeyRetired(Timestamp),
@@ -240,6 +254,7 @@ impl UnknownResult {
             | Self::TooManyAttempts(_)
             | Self::LogUnavailable(_)
             | Self::BeforeCutover { .. }
+            | Self::RequestAfterLatestBlock { .. }
             | Self::ConflictingAttempt(_) => Some(NextAction::Retry),
             Self::Blocked(_)
             | Self::SkippedAttempt { .. }

@@ -12,13 +12,18 @@ use morrow_client::{Client, Outcome};
 use morrow_types::Transfer;
 
 use crate::account::{SignaturePrefix, get_signature_prefix};
+use crate::backlog::Backlog;
 
 type Callback = Box<dyn FnOnce(Outcome) + Send>;
 type Repeats = HashMap<SignaturePrefix, Vec<Callback>>;
 
 /// The transfers that a client is sending, each with the callbacks of its repeats.
 #[derive(Clone, Default)]
-pub struct Submissions(Arc<Mutex<Repeats>>);
+pub struct Submissions {
+    repeats: Arc<Mutex<Repeats>>,
+    /// The orders that have not reached the client yet.
+    pub backlog: Arc<Backlog>,
+}
 
 /// Ends a submission when it is dropped, which also happens if it is cancelled before it starts.
 struct Registration {
@@ -57,7 +62,7 @@ impl Submissions {
     }
 
     fn lock_repeats(&self) -> MutexGuard<'_, Repeats> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.repeats.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

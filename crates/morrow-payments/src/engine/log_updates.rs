@@ -33,6 +33,7 @@ impl Engine {
         cursor.timestamp_ms = cursor.timestamp_ms.max(timestamp_ms);
         if has_slot_ended {
             self.remove_expired_attempts()?;
+            self.forget_old_payments()?;
         }
         Ok(())
     }
@@ -129,8 +130,10 @@ impl Engine {
             .as_ref()
             .and_then(|entry| Some((entry, entry.settlement?)));
         let is_other_transfer = recorded.is_some_and(|(entry, recorded)| {
+            // A copy that has forgotten the recorded payment can use its tag again.
+            let is_replaced = self.can_forget_payments() && recorded.height < settlement.height;
             entry.network_number != self.network_number
-                || (recorded.id != id && recorded.sequence != settlement.sequence)
+                || (recorded.id != id && !is_replaced && recorded.sequence != settlement.sequence)
         });
         if is_other_transfer {
             return Ok(false);

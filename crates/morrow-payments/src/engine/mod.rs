@@ -19,6 +19,7 @@ mod rows;
 mod store;
 pub mod summary;
 mod trust;
+mod window;
 
 use std::sync::Arc;
 

@@ -44,6 +44,10 @@ pub struct Summary {
     /// Earlier rows are forgotten.
     pub first_row_id: u64,
     pub next_row_id: u64,
+    /// For how long payments are kept at least. `None` keeps them for ever.
+    pub reference_window_ms: Option<u64>,
+    /// Every forgotten payment is older than this.
+    pub forgotten_before_ms: u64,
     /// The rows that the log has corrected, or that a generation has withdrawn.
     #[borsh(serialize_with = "encode_rows", deserialize_with = "decode_rows")]
     pub removed_rows: RangeSet<u64>,
@@ -209,6 +213,8 @@ impl Summary {
             has_random_ids: false,
             first_row_id: 1,
             next_row_id: 1,
+            reference_window_ms: None,
+            forgotten_before_ms: 0,
             removed_rows: RangeSet::new(),
             networks: Vec::new(),
             current_network: None,

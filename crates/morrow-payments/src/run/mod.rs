@@ -146,6 +146,8 @@ impl<'a> PaymentRun<'a> {
         pass: Pass,
         indexes: Vec<usize>,
     ) -> Result<Vec<(usize, FieldSet)>> {
+        let waiting =
+            (pass == Pass::Send).then(|| self.submissions.backlog.add_orders(indexes.len()));
         let input = PassInput {
             pass,
             orders: self.orders.clone(),
@@ -155,6 +157,7 @@ impl<'a> PaymentRun<'a> {
             file_guard: self.file_guard.clone(),
         };
         let (output, mut conflicts) = (input.run_pass(&self.log.state_file).await?, Vec::new());
+        drop(waiting);
         if !self.has_sent
             && output
                 .decisions
@@ -184,6 +187,12 @@ impl<'a> PaymentRun<'a> {
                 }
                 Decision::Invalid(violation) => {
                     (pass != Pass::Offline).then_some(PaymentStatus::Invalid(violation))
+                }
+                Decision::Unknown(cause) => {
+                    (pass != Pass::Offline).then(|| PaymentStatus::Unknown {
+                        id: None,
+                        cause: cause.into(),
+                    })
                 }
                 Decision::New(_) => None,
                 Decision::Send(attempt) => {

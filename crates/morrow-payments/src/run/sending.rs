@@ -25,12 +25,14 @@ impl PaymentRun<'_> {
         if !self.has_open_orders() {
             return Ok(());
         }
+        let waiting = (self.submissions.backlog).add_orders(self.list_open_indexes().len());
         let (log, transfers) = (self.log, self.sign_attempts().await?);
         let exact = (transfers.iter())
             .filter(|(index, _)| self.attempts[index].is_exact)
             .map(|(index, it)| (it.to_ref(), &self.orders[*index].reference));
         let in_flight = log.state_file.account.mark_in_flight(exact);
         let mut receiver = self.start_submissions(transfers).await;
+        drop(waiting);
         // Once the record is past the ids' range, it knows each result without a validator's word.
         let get_end_ms = |index| match self.attempts[&index] {
             Attempt {

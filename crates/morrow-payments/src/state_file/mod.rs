@@ -17,6 +17,7 @@ mod threads;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use damage::TransactionError;
@@ -130,9 +131,16 @@ impl StateFile {
 
     /// Lets this process send payments without storing their attempts first, except the rows of files.
     /// `stores_receipts` applies to every process that reads this network's log into the file.
-    pub async fn start_service(&self, stores_receipts: bool) -> Result<()> {
+    /// So does `reference_window`, after which payments are forgotten.
+    pub async fn start_service(
+        &self,
+        stores_receipts: bool,
+        reference_window: Option<Duration>,
+    ) -> Result<()> {
         self.execute(move |engine| {
             engine.set_service_id(rand::random());
+            engine.summary.reference_window_ms =
+                reference_window.map(|it| u64::try_from(it.as_millis()).unwrap_or(u64::MAX));
             engine
                 .get_cursor()
                 .set_flag(summary::STORES_RECEIPTS, stores_receipts);

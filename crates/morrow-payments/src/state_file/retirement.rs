@@ -9,7 +9,7 @@ use morrow_crypto::PublicKey;
 use super::StateFile;
 use crate::decision::find_state;
 use crate::rotation::Retirement;
-use crate::{LostPayment, Reference, ReferenceState, Timestamp};
+use crate::{LostPayment, Origin, Reference, ReferenceState, Timestamp};
 
 impl StateFile {
     /// Ends the key's payments at the first possible time from `earliest` on, and returns that time.
@@ -74,7 +74,7 @@ impl StateFile {
             let mut unpaid = Vec::new();
             for payment in payments {
                 let state = match payment.reference.as_deref() {
-                    Some(text) => find_state(engine, &Reference(text.into()))?,
+                    Some(text) => find_state(engine, &Reference(text.into()), Origin::Program)?,
                     None => None,
                 };
                 if !matches!(state, Some(ReferenceState::Paid(_))) {

@@ -25,6 +25,7 @@ use crate::engine::{AttemptUpdate, Commit, RowBounds};
 
 /// A read decodes a whole page.
 const ROWS_PER_PAGE: usize = 64;
+const MIN_DELETED_PAGE_COUNT: usize = 256;
 
 /// Identifies the pages of one version.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -34,6 +35,8 @@ pub struct Manifest {
     index: Index,
     /// The maxima over all rows. Each page of rows starts with those up to its end.
     row_bounds: RowBounds,
+    /// That of the summary.
+    first_row_id: u64,
     /// The updates that give the recorded attempts, oldest first.
     attempt_page_ids: Vec<u64>,
 }
@@ -60,6 +63,7 @@ impl Manifest {
     /// `connection` must be in a transaction, which found the pages of this manifest.
     pub fn write_commit(&mut self, connection: &Connection, commit: &Commit) -> Result<()> {
         let (summary, additions) = (&commit.summary, &commit.additions);
+        self.delete_forgotten_pages(connection, commit)?;
         for rows in additions.rows.chunks(ROWS_PER_PAGE) {
             rows.iter()
                 .for_each(|row| self.row_bounds.raise_to_row(row));
@@ -76,6 +80,25 @@ impl Manifest {
             self.write_attempts(connection, update, EntryCodec::new(summary.sender))?;
         }
         self.write_root(connection, summary)
+    }
+
+    /// It spares the rows of the previous version, which this process reads during the commit.
+    fn delete_forgotten_pages(&mut self, connection: &Connection, commit: &Commit) -> Result<()> {
+        let first_row_id = std::mem::replace(&mut self.first_row_id, commit.summary.first_row_id);
+        if first_row_id <= 1 {
+            return Ok(());
+        }
+        let max_count = MIN_DELETED_PAGE_COUNT + 4 * commit.additions.rows.len() / ROWS_PER_PAGE;
+        connection.execute(
+            "DELETE FROM row_pages WHERE id IN (SELECT id FROM row_pages WHERE id <= ? - ? ORDER BY id LIMIT ?)",
+            (first_row_id, ROWS_PER_PAGE, max_count),
+        )?;
+        connection.execute(
+            "DELETE FROM receipt_groups WHERE timestamp_ms < ?
+             AND rowid IN (SELECT rowid FROM receipt_groups ORDER BY rowid LIMIT ?)",
+            (commit.summary.forgotten_before_ms, max_count),
+        )?;
+        Ok(())
     }
 
     fn write_attempts(

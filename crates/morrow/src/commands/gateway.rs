@@ -60,10 +60,14 @@ pub struct Arguments {
     /// How long a payment waits for its result before it gets 504 [default: 60, or more with slow blocks]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout: Option<u64>,
-    /// Keep receipts out of the state file, which saves about 1 KB a payment. Repeats and lookups
+    /// Keep receipts out of the state file, which about halves its size. Repeats and lookups
     /// then get a receipt only while a validator retains its block
     #[arg(long)]
     no_stored_receipts: bool,
+    /// Forget payments after this time, such as 24h. Each request then needs created_at, and an older
+    /// one is refused [default: keep them for ever]
+    #[arg(long, value_name = "DURATION", value_parser = parse_window)]
+    reference_window: Option<Duration>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -90,7 +94,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             .await?;
         files
             .state_file
-            .start_service(!arguments.no_stored_receipts)
+            .start_service(!arguments.no_stored_receipts, arguments.reference_window)
             .await?;
         Ok((credentials, client, files))
     };
@@ -99,6 +103,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let network = *client.get_network();
     let limits = Limits {
         max_pending_count: arguments.max_pending as usize,
+        requires_creation_time: arguments.reference_window.is_some(),
     };
     let config = PayerConfig {
         timeout: arguments.get_timeout(),
@@ -202,6 +207,15 @@ impl Arguments {
         credentials.token_member = self.token_member.map(MemberId);
         Ok(credentials)
     }
+}
+
+fn parse_window(text: &str) -> Result<Duration> {
+    let window = humantime::parse_duration(text)?;
+    ensure!(
+        window >= Duration::from_secs(600),
+        "expected at least 10min"
+    );
+    Ok(window)
 }
 
 fn resolve_address(text: &str) -> Result<SocketAddr> {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use morrow_client::get_unix_ms;
 use morrow_crypto::SigningKey;
-use morrow_payments::{StateFile, Timestamp, yield_to_services};
+use morrow_payments::{StateFile, Timestamp, defer_suspension};
 use morrow_types::{Address, Genesis};
 use serde_json::json;
 
@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .transpose()?;
     let genesis = genesis.as_ref().map(|(genesis, _)| genesis);
     let key = run_async(1, async {
-        yield_to_services()?;
+        defer_suspension()?;
         let mut retiring_keys = Vec::new();
         let result = arguments.create_key(genesis, &mut retiring_keys).await;
         for retiring_key in retiring_keys {

@@ -72,7 +72,8 @@ impl History {
         let path = self.fixture.directory.path().join("trial");
         fs::write(&path, bytes)?;
         Session::open(Connection::open(path)?, self.account.clone())?.run_job(|engine| {
-            let states = (self.orders.iter()).map(|it| decision::find_state(engine, &it.reference));
+            let states = (self.orders.iter())
+                .map(|it| decision::find_state(engine, &it.reference, Origin::Program));
             let states = states.collect::<Result<_>>()?;
             Ok((engine.get_cursor().next_height, states))
         })
@@ -138,7 +139,8 @@ fn row_of_another_copy_is_not_taken_for_a_payment() {
         .unwrap();
     drop(connection);
     first.run_transaction(|engine| {
-        let error = decision::find_state(engine, &"first".parse().unwrap()).unwrap_err();
+        let error =
+            decision::find_state(engine, &"first".parse().unwrap(), Origin::Program).unwrap_err();
         assert!(format!("{error:#}").contains("its index key"), "{error:#}");
     });
 }

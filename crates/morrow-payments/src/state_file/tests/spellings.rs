@@ -171,7 +171,7 @@ async fn spelling_that_shares_an_id_stays_unknown_after_its_blocks_are_skipped()
             send_order(engine, &create_order("inv-a", 1));
             let order = create_order("INV-A", 2);
             send_order(engine, &order);
-            let state = decision::find_state(engine, &order.reference).unwrap();
+            let state = decision::find_state(engine, &order.reference, Origin::Program).unwrap();
             assert_eq!(state, Some(crate::ReferenceState::Attempted));
             engine.skip_blocks(Height(1000)).unwrap();
         });
@@ -186,7 +186,8 @@ async fn spelling_that_shares_an_id_stays_unknown_after_its_blocks_are_skipped()
             .unwrap();
         let unknown = state_file.remove_expired_attempts().await.unwrap();
         assert_eq!(unknown, std::slice::from_ref(&reference));
-        let state = state_file.execute(move |engine| decision::find_state(engine, &reference));
+        let state = state_file
+            .execute(move |engine| decision::find_state(engine, &reference, Origin::Program));
         assert_eq!(state.await.unwrap(), None);
     }
 }

@@ -8,6 +8,7 @@ mod faults;
 mod node_lists;
 pub mod property;
 mod readiness;
+mod reference_window;
 mod rotation;
 mod shared_file;
 mod slow_clients;

@@ -110,7 +110,7 @@ async fn tasks_that_share_a_payer_agree_on_each_reference() {
     };
     let check_reference = async |index| {
         let (first, repeat, edit) = tokio::join!(pay(index, 1), pay(index, 1), pay(index, 2));
-        let state = payer.look_up_reference(format!("r{index}").parse().unwrap());
+        let state = payer.look_up_reference(format!("r{index}").parse().unwrap(), Origin::Program);
         let ReferenceState::Paid(settlement) = state.await.unwrap() else {
             panic!("r{index} is not paid")
         };
@@ -132,7 +132,7 @@ async fn tasks_that_share_a_payer_agree_on_each_reference() {
     assert_eq!(network.submit_transfers(1, 0).await[0].get_sequence(), 201);
     assert_eq!(
         payer
-            .look_up_reference("other".parse().unwrap())
+            .look_up_reference("other".parse().unwrap(), Origin::Program)
             .await
             .unwrap(),
         ReferenceState::Absent
