@@ -33,11 +33,15 @@ pub fn resolve_reference(engine: &mut Engine, reference: &Reference) -> Result<R
     // These outlive the entry of the shared tag, which may be an attempt that expires.
     let mut entries = list_random_id_entries(engine, &normalized)?;
     entries.extend(shared.filter(|entry| !entry.has_random_id()));
-    if entries.is_empty() && !engine.can_forget_payments() {
+    // A payment under its own tag can outlast that of the shared tag, if that is forgotten or withdrawn.
+    let network = &engine.account.network;
+    if entries.is_empty() && !engine.can_forget_payments() && network.generation == network.id {
         return Ok(Resolution::Unused(shared_tag));
     }
     let own_tag = engine.account.tag_key.derive_spelling_tag(reference);
-    if let Some(entry) = engine.get_entry(&own_tag)? {
+    if let Some(entry) = engine.get_entry(&own_tag)?
+        && (entry.settlement.is_some() || !entries.is_empty())
+    {
         return Ok(Resolution::Found(entry, true));
     }
     // A payment decides before an attempt, and then this network before another.

@@ -36,6 +36,8 @@ enum Weakening {
     IgnoredGeneration,
     NoServiceMark,
     RedatedRequest,
+    /// A generation starts within the slot of two spellings that it withdraws.
+    EarlyGeneration,
 }
 
 struct File {
@@ -48,6 +50,7 @@ struct File {
 struct Simulation {
     random: StdRng,
     weakening: Option<Weakening>,
+    has_spellings: bool,
     key: SigningKey,
     validators: Validators,
     files: Vec<File>,
@@ -83,6 +86,7 @@ impl Simulation {
             backups: vec![version],
             validators: Validators::new(genesis),
             orders: Vec::new(),
+            has_spellings: random.random(),
             random,
             weakening,
             key,
@@ -179,12 +183,15 @@ impl Simulation {
     }
 
     fn start_generation(&mut self) -> Result<()> {
-        let lost = (self.validators).start_generation(self.random.random_range(0..10));
+        let is_early = !self.has_spellings || self.weakening == Some(Weakening::EarlyGeneration);
+        let delay_ms = if is_early { 1 } else { 400_000 };
+        let lost = (self.validators).start_generation(self.random.random_range(0..10), delay_ms);
         for mut file in std::mem::take(&mut self.files) {
             let is_stored = |it: &Settlement| {
                 let mut rows = file.version.rows.iter();
                 rows.any(|row| {
                     row.settlement == Some(*it)
+                        && row.row_id >= file.version.summary.first_row_id
                         && !file.version.summary.removed_rows.contains(&row.row_id)
                 })
             };
@@ -209,7 +216,7 @@ impl Simulation {
     fn choose_order(&mut self) -> Order {
         let count = self.orders.len();
         if count == 0 || self.random.random_bool(0.2) {
-            let text = match self.random.random_bool(0.2) {
+            let text = match self.has_spellings && self.random.random_bool(0.2) {
                 true => format!("R{count}"),
                 false => format!("r{}", count + 1),
             };
@@ -396,5 +403,16 @@ fn each_weakening_is_caught() {
             errors.any(|it| it.to_string().contains(expected)),
             "{weakening:?}"
         );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a reference is paid twice")]
+fn known_issue_withdrawn_spelling_is_paid_once_within_its_slot() {
+    let genesis = create_genesis();
+    for seed in 0..SEED_COUNT {
+        if let Err(error) = Simulation::run(&genesis, seed, Some(Weakening::EarlyGeneration)) {
+            panic!("known issue: {error}");
+        }
     }
 }

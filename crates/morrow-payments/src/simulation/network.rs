@@ -78,10 +78,10 @@ impl Validators {
     }
 
     /// Returns the receipts that it withdraws.
-    pub fn start_generation(&mut self, lost_count: usize) -> Vec<Receipt> {
+    pub fn start_generation(&mut self, lost_count: usize, delay_ms: u64) -> Vec<Receipt> {
         let kept_count = self.log.len().saturating_sub(lost_count).max(1);
         let lost = self.log.split_off(kept_count);
-        self.append_block(1, || false);
+        self.append_block(delay_ms, || false);
         let (mut table, header) = (self.verifier.get_table(), self.log[kept_count].header);
         self.network.generation = header.compute_digest();
         let row = TrustRow {

@@ -64,7 +64,7 @@ struct OldSummary {
     sender: PublicKey,
     /// The id and the checksum of the index's root.
     index_root: (u64, u32),
-    _index_node_count: u64,
+    index_node_count: u64,
     next_row_id: u64,
     attempt_rows: Vec<Range<u64>>,
     networks: Vec<OldNetworkState>,
@@ -95,7 +95,9 @@ pub fn migrate_in_place(
     let (mut extension, old) = decode_summary(&read_root(connection)?).context(Damaged)?;
     check_sender(&old.sender, &account.sender)?;
     let mut old_rows = Vec::new();
-    list_indexed_rows(connection, old.index_root, &mut old_rows)?;
+    if old.index_node_count > 0 {
+        list_indexed_rows(connection, old.index_root, &mut old_rows)?;
+    }
     old_rows.sort_unstable();
     let attempt_rows = old.attempt_rows.iter().filter(|range| !range.is_empty());
     let attempt_rows = RangeSet::from_iter(attempt_rows.cloned());
@@ -206,7 +208,7 @@ fn convert_summary(old: OldSummary, anchors: Vec<OldAnchors>, version: u32) -> S
 fn read_old_row(connection: &Connection, sender: PublicKey, row_id: u64) -> Result<Option<Entry>> {
     let mut query = connection.prepare_cached(
         "SELECT tag, reference, network, id, digest, fingerprint, needs_proof, height, sequence,
-         is_exact, transfer, similarity_key, checksum FROM old_payments WHERE row_id = ?",
+         is_exact, transfer, similarity_key, checksum FROM payments WHERE row_id = ?",
     )?;
     let decode = |row: &Row| {
         let transfer = row.get::<_, Option<Vec<u8>>>(10)?;
