@@ -7,7 +7,7 @@ use morrow_gateway::{
     MAX_BATCH_COUNT, Token, parse_batch, parse_block_range, parse_lookup, parse_order,
 };
 use morrow_payments::{Order, Reference, parse_decimal_amount};
-use morrow_types::{Address, MAX_MEMO_BYTES};
+use morrow_types::{Address, MAX_MEMO_BYTES, Memo};
 use serde_json::{Value, json};
 
 fn parse_value(bytes: &[u8]) -> Value {
@@ -23,7 +23,10 @@ fn check_order(order: &Order, value: &Value) {
     assert_eq!(amount, Some(payment.amount));
     assert_eq!(get_text("receiver").parse(), Ok(Address(payment.receiver)));
     assert!(get_text("currency").eq_ignore_ascii_case(&payment.currency.to_string()));
-    assert_eq!(get_text("memo").as_bytes(), payment.memo);
+    assert_eq!(
+        get_text("memo").as_bytes(),
+        Memo::decode(&payment.memo).body
+    );
     assert!(payment.memo.len() <= MAX_MEMO_BYTES);
     assert_eq!(value["allow_repeat"] == true, order.is_repeat_allowed);
     assert_eq!(get_text("reference"), order.reference.as_str());

@@ -2,12 +2,12 @@
 //!
 //! The loop is open: latency runs from the scheduled time to the last byte of the response.
 
-use std::collections::HashSet;
 use std::fmt::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use axum::http::Request;
 use axum::http::header::AUTHORIZATION;
 use bytes::Bytes;
@@ -17,12 +17,15 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use morrow_client::ReceiptFile;
-use morrow_types::Genesis;
+use morrow_types::{Genesis, LogVerifier, Network};
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// Verifying a certificate takes a pairing, so one receipt in this many gets it.
-const VERIFICATION_INTERVAL: usize = 500;
+const VERIFICATION_INTERVAL: usize = 2000;
+const CHECK_DELAY: Duration = Duration::from_millis(350);
+const REPORT_INTERVAL_SECONDS: u64 = 30;
 
 #[derive(Parser)]
 struct Arguments {
@@ -47,35 +50,58 @@ struct Arguments {
     /// Use one HTTP/2 connection instead of a pool of HTTP/1.1 connections
     #[arg(long)]
     http2: bool,
+    /// Count overload and unknown results, instead of failing
+    #[arg(long)]
+    allow_overload: bool,
     /// Also write the schedule for `morrow bench load --trace`
     #[arg(long)]
     trace: Option<PathBuf>,
 }
 
+#[derive(Deserialize)]
+struct BatchResponse {
+    results: Vec<BatchResult>,
+}
+
+#[derive(Deserialize)]
+struct BatchResult {
+    receipt: Option<ReceiptSummary>,
+}
+
+#[derive(Deserialize)]
+struct ReceiptSummary {
+    sequence: u64,
+    transfer: TransferSummary,
+}
+
+#[derive(Deserialize)]
+struct TransferSummary {
+    amount: usize,
+}
+
+struct Answer {
+    offset: Duration,
+    latency: Duration,
+    /// Those of the request's acknowledged payments.
+    sequences: Vec<u64>,
+}
+
 impl Arguments {
     /// The amounts count up from 1, so each receipt can be matched with its payment.
     fn create_request(&self, index: usize, token: &str) -> Result<Request<Full<Bytes>>> {
-        let create_payment = |offset: usize| {
-            json!({
-                "reference": format!("load-{:032x}", rand::random::<u128>()),
-                "receiver": "ab".repeat(32),
-                "amount": index * self.batch_size + offset,
-                "currency": "EUR",
-                "memo": "m".repeat(self.memo_bytes),
-            })
-        };
-        let mut payments: Vec<Value> = (1..=self.batch_size).map(create_payment).collect();
-        let (request, body) = if self.batch_size == 1 {
-            (
-                Request::post(format!("{}/v1/payments", self.url)),
-                payments.remove(0),
-            )
-        } else {
-            (
-                Request::post(format!("{}/v1/batches", self.url)),
-                json!({ "payments": payments }),
+        let (receiver, memo) = ("ab".repeat(32), "m".repeat(self.memo_bytes));
+        let format_payment = |offset: usize| {
+            let (reference, amount) = (rand::random::<u128>(), index * self.batch_size + offset);
+            format!(
+                r#"{{"reference":"load{reference:032x}","receiver":"{receiver}","amount":{amount},"currency":"EUR","memo":"{memo}"}}"#
             )
         };
+        let payments = Vec::from_iter((1..=self.batch_size).map(format_payment)).join(",");
+        let (path, body) = match self.batch_size {
+            1 => ("payments", payments),
+            _ => ("batches", format!(r#"{{"payments":[{payments}]}}"#)),
+        };
+        let request = Request::post(format!("{}/v1/{path}", self.url));
         Ok(request
             .header(AUTHORIZATION, format!("Bearer {token}"))
             .body(body.to_string().into())?)
@@ -96,37 +122,63 @@ impl Arguments {
         Ok(text)
     }
 
-    fn check_responses(&self, bodies: &[Bytes]) -> Result<usize> {
-        let (genesis, verifier) = Genesis::load(&self.genesis)?;
-        let mut sequences = HashSet::new();
-        for body in bodies {
-            let mut body: Value = serde_json::from_slice(body)?;
-            for index in 0..self.batch_size {
+    /// Returns the sequence numbers in the response to request `index`.
+    fn check_response(
+        &self,
+        index: usize,
+        body: &[u8],
+        network: &Network,
+        verifier: &LogVerifier,
+    ) -> Result<Vec<u64>> {
+        let results = match self.batch_size {
+            1 => vec![BatchResult {
+                receipt: serde_json::from_slice(body)?,
+            }],
+            _ => serde_json::from_slice::<BatchResponse>(body)?.results,
+        };
+        ensure!(results.len() == self.batch_size, "results are missing");
+        let mut sequences = Vec::new();
+        for (offset, result) in results.into_iter().enumerate() {
+            let amount = index * self.batch_size + offset + 1;
+            let Some(receipt) = result.receipt else {
+                ensure!(self.allow_overload, "payment {amount} has no receipt");
+                continue;
+            };
+            ensure!(
+                receipt.transfer.amount == amount,
+                "payment {amount} has another one's receipt"
+            );
+            if amount % VERIFICATION_INTERVAL.max(self.batch_size) == 1 {
+                let mut body: Value = serde_json::from_slice(body)?;
                 let receipt = match self.batch_size {
-                    1 => body.take(),
-                    _ => body["results"][index]["receipt"].take(),
+                    1 => body,
+                    _ => body["results"][offset]["receipt"].take(),
                 };
-                ensure!(
-                    sequences.insert(receipt["sequence"].as_u64()),
-                    "repeated {receipt}"
-                );
-                ensure!(
-                    receipt["transfer"]["amount"] == sequences.len(),
-                    "unexpected {receipt}"
-                );
-                if sequences.len() % VERIFICATION_INTERVAL == 1 {
-                    serde_json::from_value::<ReceiptFile>(receipt)?
-                        .verify(&genesis.to_network(), &verifier)?;
-                }
+                serde_json::from_value::<ReceiptFile>(receipt)?.verify(network, verifier)?;
             }
+            sequences.push(receipt.sequence);
         }
-        Ok(sequences.len())
+        Ok(sequences)
     }
+}
+
+fn summarize_answers(answers: &[Answer]) -> Value {
+    let acknowledged = answers.iter().filter(|it| !it.sequences.is_empty());
+    let mut latencies = Vec::from_iter(acknowledged.map(|it| it.latency.as_millis()));
+    latencies.sort_unstable();
+    let get_percentile =
+        |percent: usize| latencies.get((latencies.len() * percent).div_ceil(100).saturating_sub(1));
+    json!({
+        "acknowledged": answers.iter().map(|it| it.sequences.len()).sum::<usize>(),
+        "latency_ms": { "p50": get_percentile(50), "p99": get_percentile(99), "max": get_percentile(100) },
+    })
 }
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    let arguments = Arguments::parse();
+    let arguments = Arc::new(Arguments::parse());
+    let (genesis, verifier) = Genesis::load(&arguments.genesis)?;
+    let (network, verifier) = (genesis.to_network(), Arc::new(verifier));
     let token = std::fs::read_to_string(&arguments.token_file)?;
     let request_count = (arguments.rate * arguments.duration).div_ceil(arguments.batch_size);
     let draw_offset = |_| Duration::from_secs(arguments.duration as u64).mul_f64(rand::random());
@@ -135,8 +187,6 @@ async fn main() -> Result<()> {
     if let Some(path) = &arguments.trace {
         std::fs::write(path, arguments.format_trace(&offsets)?)?;
     }
-    let requests = (0..request_count).map(|index| arguments.create_request(index, token.trim()));
-    let requests = requests.collect::<Result<Vec<_>>>()?;
     let mut connector = HttpConnector::new();
     connector.set_nodelay(true);
     let client = Client::builder(TokioExecutor::new())
@@ -144,27 +194,37 @@ async fn main() -> Result<()> {
         .build(connector);
 
     let (started_at, mut tasks) = (Instant::now(), Vec::new());
-    for (offset, request) in offsets.into_iter().zip(requests) {
+    for (index, offset) in offsets.into_iter().enumerate() {
+        let request = arguments.create_request(index, token.trim())?;
         sleep_until(started_at + offset).await;
-        let response = client.request(request);
+        let (response, arguments, verifier) =
+            (client.request(request), arguments.clone(), verifier.clone());
         tasks.push(tokio::spawn(async move {
             let (head, body) = response.await?.into_parts();
             let body = body.collect().await?;
-            let (latency, body) = (started_at.elapsed() - offset, body.to_bytes());
-            ensure!(head.status == 200, "status {}: {body:?}", head.status);
-            // A slice would keep the connection's whole buffer.
-            Ok((latency, Bytes::copy_from_slice(&body)))
+            let latency = started_at.elapsed() - offset;
+            // The check must not delay the other responses of the same block.
+            sleep(CHECK_DELAY.mul_f64(1.0 + rand::random::<f64>())).await;
+            let sequences = match (head.status.as_u16(), body.to_bytes()) {
+                (200, body) => arguments.check_response(index, &body, &network, &verifier)?,
+                (429 | 504, _) if arguments.allow_overload => Vec::new(),
+                (status, body) => bail!("status {status}: {body:?}"),
+            };
+            Ok(Answer {
+                offset,
+                latency,
+                sequences,
+            })
         }));
     }
-    let results = futures::future::try_join_all(tasks).await?;
-    let (mut latencies, bodies): (Vec<_>, Vec<_>) = results.into_iter().collect::<Result<_>>()?;
-    latencies.sort_unstable();
-    let get_percentile =
-        |percent: usize| latencies[(latencies.len() * percent).div_ceil(100) - 1].as_millis();
-    let report = json!({
-        "acknowledged": arguments.check_responses(&bodies)?,
-        "latency_ms": { "p50": get_percentile(50), "p99": get_percentile(99), "max": get_percentile(100) },
-    });
-    println!("{report}");
+    let answers = futures::future::try_join_all(tasks).await?;
+    let answers = answers.into_iter().collect::<Result<Vec<_>>>()?;
+    let mut sequences = Vec::from_iter(answers.iter().flat_map(|it| it.sequences.iter().copied()));
+    sequences.sort_unstable();
+    ensure!(sequences.is_sorted_by(u64::lt), "a sequence is repeated");
+    let get_interval = |answer: &Answer| answer.offset.as_secs() / REPORT_INTERVAL_SECONDS;
+    let intervals = answers.chunk_by(|left, right| get_interval(left) == get_interval(right));
+    println!("{}", summarize_answers(&answers));
+    println!("{}", Value::from_iter(intervals.map(summarize_answers)));
     Ok(())
 }

@@ -16,7 +16,9 @@ use prometheus::{
 
 use crate::{ApiError, Gateway};
 
-const PAYMENT_RESULTS: [&str; 5] = ["paid", "repeated", "conflict", "invalid", "unknown"];
+const PAYMENT_RESULTS: [&str; 6] = [
+    "paid", "repeated", "conflict", "invalid", "rejected", "unknown",
+];
 
 pub struct Metrics {
     registry: Registry,
@@ -25,7 +27,7 @@ pub struct Metrics {
     pub log_failures: IntCounter,
     pub connections: IntGauge,
     /// In the order of `PAYMENT_RESULTS`.
-    payments: [IntCounter; 5],
+    payments: [IntCounter; PAYMENT_RESULTS.len()],
     pending_payments: IntGauge,
     block_streams: IntGauge,
     ready: IntGauge,
@@ -95,12 +97,13 @@ impl Metrics {
     }
 
     pub fn count_payment(&self, status: &PaymentStatus) {
-        let [paid, repeated, conflict, invalid, unknown] = &self.payments;
+        let [paid, repeated, conflict, invalid, rejected, unknown] = &self.payments;
         match status {
             PaymentStatus::Paid { is_recorded, .. } if *is_recorded => repeated.inc(),
             PaymentStatus::Paid { .. } => paid.inc(),
             PaymentStatus::Refused(_) => conflict.inc(),
             PaymentStatus::Invalid(_) => invalid.inc(),
+            PaymentStatus::Rejected(_) => rejected.inc(),
             PaymentStatus::Unknown { .. } => unknown.inc(),
         }
     }

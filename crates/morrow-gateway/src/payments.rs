@@ -205,6 +205,10 @@ async fn resolve_status(
             let message = format!("reference {} {violation}", order.reference);
             return Err(ErrorCode::InvalidRequest.with_message(message));
         }
+        (PaymentStatus::Rejected(deadline), _) => {
+            let message = format!("reference {} {deadline}", order.reference);
+            return Err(ErrorCode::DeadlinePassed.with_message(message));
+        }
         (PaymentStatus::Unknown { cause, .. }, _) => {
             return Err(ApiError::from_unknown_result(&order.reference, &cause));
         }

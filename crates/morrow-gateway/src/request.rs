@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use morrow_client::FollowConfig;
 use morrow_payments::{Order, Origin, Payment, Reference, parse_decimal_amount};
-use morrow_types::{Address, Amount, Height, MAX_MEMO_BYTES};
+use morrow_types::{Address, Amount, Height, MAX_MEMO_BYTES, Memo};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -28,6 +28,10 @@ struct PaymentBody {
     decimal_amount: Option<String>,
     currency: String,
     memo: Option<String>,
+    end_to_end_id: Option<String>,
+    sender_token: Option<String>,
+    receiver_token: Option<String>,
+    expires_at_ms: Option<u64>,
     allow_repeat: Option<bool>,
 }
 
@@ -121,6 +125,16 @@ impl PaymentBody {
                 memo.len()
             )));
         }
+        let envelope = Memo {
+            expires_at_ms: self.expires_at_ms,
+            end_to_end_id: self.end_to_end_id.as_deref(),
+            sender_token: self.sender_token.as_deref().map(str::as_bytes),
+            receiver_token: self.receiver_token.as_deref().map(str::as_bytes),
+            body: &memo,
+        };
+        let memo = envelope
+            .encode()
+            .map_err(|error| InvalidRequest.with_message(error))?;
         let currency = parse_field("currency", &self.currency)?;
         let amount = match (self.amount, self.decimal_amount) {
             (Some(Amount(minor_units)), None) => minor_units,

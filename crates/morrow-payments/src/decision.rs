@@ -7,7 +7,10 @@ use crate::engine::{CompetingAttempt, Engine, Entry, Settlement};
 use crate::id::{Tag, get_tag};
 use crate::payment::truncate_digest;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
-use crate::{Order, Origin, PaymentPolicy, PolicyViolation, Reference, Refusal, UnknownResult};
+use crate::{
+    Order, Origin, PassedDeadline, PaymentPolicy, PolicyViolation, Reference, Refusal,
+    UnknownResult,
+};
 
 /// What a record holds for a reference.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +37,7 @@ pub enum Decision {
     Send(Attempt),
     Invalid(PolicyViolation),
     Unknown(UnknownResult),
+    Rejected(PassedDeadline),
 }
 
 impl Decision {
@@ -42,7 +46,7 @@ impl Decision {
         match self {
             Self::Paid(Settlement { id, .. }) | Self::Send(Attempt { id, .. }) => Some(get_tag(id)),
             Self::New(tag) => Some(*tag),
-            Self::Refused { .. } | Self::Invalid(_) | Self::Unknown(_) => None,
+            Self::Refused { .. } | Self::Invalid(_) | Self::Unknown(_) | Self::Rejected(_) => None,
         }
     }
 
@@ -52,6 +56,21 @@ impl Decision {
             Self::Paid(_) => true,
             Self::Refused { refusal, .. } => refusal.get_settlement().is_some(),
             _ => false,
+        }
+    }
+
+    /// Rejects an unpaid `order` if the state has every block up to its deadline.
+    pub fn apply_deadline(self, order: &Order, cursor_ms: u64) -> Self {
+        let deadline = order.payment.get_deadline().filter(|it| it.0 < cursor_ms);
+        match (deadline, &self) {
+            (
+                Some(deadline),
+                Self::New(_)
+                | Self::Send(Attempt {
+                    needs_proof: false, ..
+                }),
+            ) => Self::Rejected(PassedDeadline(deadline)),
+            _ => self,
         }
     }
 

@@ -53,7 +53,9 @@ pub use readiness::UnreadyCause;
 pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
 pub use rotation::Predecessor;
 pub use state_file::{StateFile, defer_suspension};
-pub use status::{NextAction, PaymentStatus, ReferenceStatus, Refusal, UnknownResult};
+pub use status::{
+    NextAction, PassedDeadline, PaymentStatus, ReferenceStatus, Refusal, UnknownResult,
+};
 pub use timestamp::{InvalidTimestamp, Timestamp};
 
 /// Returns a regular expression that is compiled once.

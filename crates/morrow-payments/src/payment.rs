@@ -1,9 +1,10 @@
 //! A transfer without its sender and id.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use morrow_crypto::{Digest, PublicKey, hash_parts};
-use morrow_types::{Currency, TransferFields, TransferId, TransferRef};
+use morrow_types::{Currency, Memo, TransferFields, TransferId, TransferRef};
 use serde::{Serialize, Serializer};
 
 use crate::{Reference, Timestamp};
@@ -19,7 +20,7 @@ pub struct Payment {
     pub amount: u64,
     /// The unit of `amount`.
     pub currency: Currency,
-    /// Opaque, at most `MAX_MEMO_BYTES`.
+    /// An encoded [`Memo`]. Two payments that differ only in its deadline have the same contents.
     pub memo: Vec<u8>,
 }
 
@@ -121,6 +122,17 @@ impl Payment {
         }
     }
 
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        Memo::decode(&self.memo).expires_at_ms.map(Timestamp)
+    }
+
+    /// Returns the memo of the same payment without a deadline.
+    fn strip_deadline(&self) -> Cow<'_, [u8]> {
+        let mut memo = Memo::decode(&self.memo);
+        let stripped = memo.expires_at_ms.take().and_then(|_| memo.encode().ok());
+        stripped.map_or(Cow::Borrowed(&self.memo), Cow::Owned)
+    }
+
     /// Hashes `prefix` and then every field.
     pub(crate) fn hash_contents(&self, prefix: &[u8]) -> Digest {
         hash_parts(&[
@@ -128,7 +140,7 @@ impl Payment {
             &self.receiver.0,
             &self.amount.to_le_bytes(),
             self.currency.as_bytes(),
-            &self.memo,
+            &self.strip_deadline(),
         ])
     }
 
@@ -139,12 +151,8 @@ impl Payment {
 
     pub(crate) fn compute_field_digests(&self) -> FieldDigests {
         let amount = self.amount.to_le_bytes();
-        let fields: [&[u8]; 4] = [
-            &self.receiver.0,
-            &amount,
-            self.currency.as_bytes(),
-            &self.memo,
-        ];
+        let memo = self.strip_deadline();
+        let fields: [&[u8]; 4] = [&self.receiver.0, &amount, self.currency.as_bytes(), &memo];
         let checksums = fields.map(|bytes| crc32fast::hash(bytes).to_le_bytes());
         FieldDigests(checksums.as_flattened().as_chunks().0[0])
     }

@@ -41,6 +41,8 @@ pub enum PolicyViolation {
     },
     #[error("has the amount 0, which needs --allow-zero-amount")]
     ZeroAmount,
+    #[error("has a deadline, which the network does not enforce until its protocol is upgraded")]
+    UnenforcedDeadline,
     #[error("has a memo of {0} bytes, above the limit of {MAX_MEMO_BYTES}")]
     MemoTooLong(usize),
 }

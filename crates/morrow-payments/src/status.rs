@@ -26,6 +26,8 @@ pub enum PaymentStatus {
     Refused(Refusal),
     /// The reference is new, and this order was not sent.
     Invalid(PolicyViolation),
+    /// The reference is unpaid so far, and no block can order a transfer with this order's deadline.
+    Rejected(PassedDeadline),
     /// The order may or may not be paid. Repeating it is safe.
     Unknown {
         /// The latest id that the state file has for it.
@@ -34,6 +36,13 @@ pub enum PaymentStatus {
         cause: Arc<UnknownResult>,
     },
 }
+
+/// A deadline that verified block time has passed. The message continues "reference R".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "was not paid by its deadline {0}. That is final for every request with this deadline, but one with a later deadline or none can still pay the reference"
+)]
+pub struct PassedDeadline(pub Timestamp);
 
 /// What the sender of an order can do about its status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -75,6 +75,8 @@ pub struct LogReader {
     timeout: Option<Duration>,
     /// The start of one timeout for all waits. With `None`, each wait has its own.
     pub timeout_started_at: Option<Instant>,
+    /// A height, and whether its block enforces deadlines.
+    pub deadline_support: Mutex<(Height, bool)>,
     /// Whether the follower stores the receipts that it finds.
     stores_receipts: bool,
     quorum_reader: QuorumReader,
@@ -101,6 +103,7 @@ impl LogReader {
             timeout_started_at: None,
             stores_receipts,
             comparison: Mutex::default(),
+            deadline_support: Mutex::default(),
             follower: OnceLock::new(),
         }
     }

@@ -1,5 +1,6 @@
 //! One call that pays orders: it consults the state file, records each attempt, and then sends it.
 
+mod deadlines;
 mod pass;
 mod predecessors;
 mod sending;
@@ -84,6 +85,7 @@ impl<'a> PaymentRun<'a> {
             if !self.wait_for_slot(started_at).await? {
                 return Ok(());
             }
+            self.check_deadline_support().await?;
             self.decide_orders(Pass::Send).await?;
             self.send_attempts(started_at + OUTCOME_GRACE).await?;
         }
@@ -194,6 +196,7 @@ impl<'a> PaymentRun<'a> {
                         cause: cause.into(),
                     })
                 }
+                Decision::Rejected(deadline) => Some(PaymentStatus::Rejected(deadline)),
                 Decision::New(_) => None,
                 Decision::Send(attempt) => {
                     self.attempts.insert(index, attempt);

@@ -98,6 +98,7 @@ fn decide_all(
             decision = decision.apply_policy(order, policy);
         }
         if input.pass == Pass::Send && output.blocking_cause.is_none() {
+            decision = decision.apply_deadline(order, engine.get_cursor().timestamp_ms);
             decision = match &mut file_guard {
                 Some(guard) => guard.record_attempt(engine, order, decision)?,
                 None => record_attempt(engine, order, decision)?,

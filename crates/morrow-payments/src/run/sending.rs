@@ -10,9 +10,8 @@ use tokio::time::Instant;
 use super::PaymentRun;
 use crate::decision::Attempt;
 use crate::engine::{Change, Outcomes};
-use crate::log::Progress;
 use crate::state_file::Durability;
-use crate::{PaymentStatus, UnknownResult};
+use crate::{PaymentStatus, Timestamp, UnknownResult};
 
 /// For fewer, waking a thread costs more processor time than the signatures.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
@@ -31,29 +30,15 @@ impl PaymentRun<'_> {
             .filter(|(index, _)| self.attempts[index].is_exact)
             .map(|(index, it)| (it.to_ref(), &self.orders[*index].reference));
         let in_flight = log.state_file.account.mark_in_flight(exact);
-        let mut receiver = self.start_submissions(transfers).await;
+        let receiver = self.start_submissions(transfers).await;
         drop(waiting);
-        // Once the record is past the ids' range, it knows each result without a validator's word.
-        let get_end_ms = |index| match self.attempts[&index] {
-            Attempt {
-                needs_proof: true, ..
-            } => u64::MAX,
-            Attempt { id, .. } => self.get_expiry_ms(id),
-        };
-        let end_ms = self.list_open_indexes().into_iter().map(get_end_ms).max();
-        let is_past_end = |it: &Progress| it.head.map(|head| head.header.timestamp_ms) >= end_ms;
-        let (mut outcomes, mut progress) = (Outcomes::default(), log.watch_progress());
-        let receive_all = async {
-            while let Some((index, outcome)) = receiver.recv().await {
-                self.handle_outcome(index, outcome, &mut outcomes)?;
-            }
-            anyhow::Ok(())
-        };
-        let is_late = tokio::select! {
-            biased;
-            result = receive_all => result.map(|()| false)?,
-            is_late = async { log.run_with_timeout(started_at, async { drop(progress.wait_for(is_past_end).await) }).await.is_none() } => is_late,
-        };
+        let mut outcomes = Outcomes::default();
+        let receive = self.receive_outcomes(receiver, &mut outcomes);
+        let is_late = log
+            .run_with_timeout(started_at, receive)
+            .await
+            .transpose()?
+            .is_none();
         for index in self.list_open_indexes().into_iter().filter(|_| is_late) {
             self.report_unknown(index, UnknownCause::NoAnswer);
         }
@@ -69,6 +54,46 @@ impl PaymentRun<'_> {
             job.await?;
         }
         Ok(())
+    }
+
+    /// It ends early once the state file knows each remaining result without a validator's word.
+    async fn receive_outcomes(
+        &mut self,
+        mut receiver: mpsc::UnboundedReceiver<(usize, Outcome)>,
+        outcomes: &mut Outcomes,
+    ) -> Result<()> {
+        let (mut progress, mut is_answered) =
+            (self.log.watch_progress(), vec![false; self.orders.len()]);
+        progress.mark_changed();
+        loop {
+            tokio::select! {
+                biased;
+                received = receiver.recv() => {
+                    let Some((index, outcome)) = received else {
+                        return Ok(());
+                    };
+                    is_answered[index] = true;
+                    self.handle_outcome(index, outcome, outcomes)?;
+                }
+                Ok(()) = progress.changed() => {
+                    let time = progress.borrow().get_block_time();
+                    let mut indexes = self.list_open_indexes().into_iter();
+                    if indexes.all(|it| is_answered[it] || self.is_decided_by(it, time)) {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the blocks up to `time` decide the attempt of the order at `index`.
+    fn is_decided_by(&self, index: usize, time: Timestamp) -> bool {
+        let (attempt, deadline) = (
+            self.attempts[&index],
+            self.orders[index].payment.get_deadline(),
+        );
+        !attempt.needs_proof
+            && (self.get_expiry_ms(attempt.id) <= time.0 || deadline.is_some_and(|it| it < time))
     }
 
     async fn sign_attempts(&self) -> Result<Vec<(usize, Transfer)>> {

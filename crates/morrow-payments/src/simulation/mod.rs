@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use disk::Version;
 use morrow_crypto::{Bls, PublicKey, SigningKey};
-use morrow_types::{Genesis, Height, Parameters, Receipt, Transfer};
+use morrow_types::{Genesis, Height, Memo, Parameters, Receipt, Transfer};
 use network::Validators;
 use process::Process;
 use rand::prelude::*;
@@ -36,6 +36,7 @@ enum Weakening {
     IgnoredGeneration,
     NoServiceMark,
     RedatedRequest,
+    UnenforcedDeadline,
     /// A generation starts within the slot of two spellings that it withdraws.
     EarlyGeneration,
 }
@@ -57,6 +58,7 @@ struct Simulation {
     backups: Vec<Version>,
     /// The memo of each one is its reference.
     orders: Vec<Order>,
+    rejected_memos: BTreeSet<Vec<u8>>,
 }
 
 impl File {
@@ -86,11 +88,13 @@ impl Simulation {
             backups: vec![version],
             validators: Validators::new(genesis),
             orders: Vec::new(),
+            rejected_memos: BTreeSet::new(),
             has_spellings: random.random(),
             random,
             weakening,
             key,
         };
+        simulation.validators.enforces_deadlines = weakening != Some(Weakening::UnenforcedDeadline);
         (0..STEP_COUNT).try_for_each(|_| simulation.run_step())?;
         Ok(simulation.validators.iter_receipts().count())
     }
@@ -173,8 +177,18 @@ impl Simulation {
         self.validators.received.shuffle(&mut self.random);
         (self.validators)
             .append_block(self.random.random_range(1..80_000), || self.random.random());
+        let is_rejected = |it: &Receipt| {
+            self.rejected_memos
+                .contains(it.transfer.to_ref().get_memo())
+        };
+        ensure!(
+            !self.validators.iter_receipts().any(is_rejected),
+            "a rejected request is paid"
+        );
         let mut references = BTreeSet::new();
-        let is_first = |it: &Receipt| references.insert(it.transfer.to_ref().get_memo().to_vec());
+        let is_first = |it: &Receipt| {
+            references.insert(Memo::decode(it.transfer.to_ref().get_memo()).body.to_vec())
+        };
         ensure!(
             self.validators.iter_receipts().all(is_first),
             "a reference is paid twice"
@@ -240,6 +254,13 @@ impl Simulation {
             .choose(&mut self.random)
             .unwrap()
             .clone();
+        let deadline_ms =
+            (self.validators.clock_ms / 100_000 + self.random.random_range(0..3)) * 100_000;
+        let memo = Memo {
+            expires_at_ms: self.random.random_bool(0.3).then_some(deadline_ms),
+            ..Memo::decode(&order.payment.memo)
+        };
+        order.payment.memo = memo.encode().unwrap();
         order.payment.amount += u64::from(self.random.random_bool(0.1));
         if self.weakening == Some(Weakening::RedatedRequest) {
             order.origin = Origin::Request {
@@ -253,6 +274,7 @@ impl Simulation {
         let (order, is_locked) = (self.choose_order(), file.is_locked());
         let decide = |engine: &mut Engine| {
             let decision = decide_order(engine, &order)?;
+            let decision = decision.apply_deadline(&order, engine.get_cursor().timestamp_ms);
             record_attempt(engine, &order, decision)
         };
         let process = file.processes[index].as_mut().unwrap();
@@ -273,10 +295,11 @@ impl Simulation {
                 file.sent.push(transfer.clone());
                 self.validators.received.push(transfer);
             }
+            Decision::Rejected(_) => _ = self.rejected_memos.insert(order.payment.memo),
             Decision::Paid(settlement) => {
                 let is_match = |it: &&Receipt| {
                     Settlement::from(*it) == settlement
-                        && Payment::from(it.transfer.to_ref()) == order.payment
+                        && it.transfer.to_ref().get_amount() == order.payment.amount
                 };
                 let expected = self.find_payment(&order).filter(is_match);
                 let stored = engine.get_receipt(settlement)?;
@@ -306,8 +329,10 @@ impl Simulation {
     }
 
     fn find_payment(&self, order: &Order) -> Option<&Receipt> {
-        (self.validators.iter_receipts())
-            .find(|it| it.transfer.to_ref().get_memo() == order.payment.memo)
+        (self.validators.iter_receipts()).find(|it| {
+            Memo::decode(it.transfer.to_ref().get_memo()).body
+                == order.reference.as_str().as_bytes()
+        })
     }
 
     /// The source may be behind, and may withhold the header.
@@ -396,6 +421,7 @@ fn each_weakening_is_caught() {
         (Weakening::IgnoredGeneration, "not listed"),
         (Weakening::NoServiceMark, "paid twice"),
         (Weakening::RedatedRequest, "paid twice"),
+        (Weakening::UnenforcedDeadline, "rejected"),
     ] {
         let mut errors = (0..SEED_COUNT)
             .filter_map(|seed| Simulation::run(&genesis, seed, Some(weakening)).err());

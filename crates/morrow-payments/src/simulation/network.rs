@@ -20,6 +20,7 @@ pub struct Validators {
     pub log: Vec<Block>,
     pub received: Vec<Transfer>,
     pub clock_ms: u64,
+    pub enforces_deadlines: bool,
 }
 
 impl Validators {
@@ -29,6 +30,7 @@ impl Validators {
             verifier: genesis.create_verifier().unwrap().into(),
             log: Vec::new(),
             received: Vec::new(),
+            enforces_deadlines: true,
             clock_ms: 1_900_000_000_000,
         };
         validators.append_block(1, || true);
@@ -64,6 +66,7 @@ impl Validators {
             let id = transfer.to_ref().get_id();
             if (self.network.get_id_range(id.get_created_ms())).contains(&self.clock_ms)
                 && self.find_receipt(id).is_none()
+                && !(self.enforces_deadlines && transfer.to_ref().is_past_deadline(self.clock_ms))
                 && is_included()
             {
                 let receipts = &mut self.log.last_mut().unwrap().receipts;

@@ -174,6 +174,7 @@ fn describe_decision(engine: &mut Engine, order: &Order) -> String {
         Decision::Send(_) => "sent".to_owned(),
         Decision::Refused { refusal, .. } => refusal.to_string(),
         Decision::Invalid(violation) => violation.to_string(),
+        Decision::Rejected(cause) => cause.to_string(),
         Decision::Unknown(cause) => cause.to_string(),
     }
 }

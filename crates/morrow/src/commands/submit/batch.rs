@@ -164,7 +164,9 @@ impl Report {
                     settlement,
                     is_recorded,
                 } => (Some(settlement.id), Some(settlement), is_recorded),
-                PaymentStatus::Refused(_) | PaymentStatus::Invalid(_) => (None, None, false),
+                PaymentStatus::Refused(_)
+                | PaymentStatus::Invalid(_)
+                | PaymentStatus::Rejected(_) => (None, None, false),
                 PaymentStatus::Unknown { id, .. } => (id, None, false),
             };
             self.acknowledged_count += usize::from(settlement.is_some());

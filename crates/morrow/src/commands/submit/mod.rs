@@ -175,6 +175,7 @@ fn get_status_name(status: &PaymentStatus) -> &'static str {
         PaymentStatus::Paid { .. } => "acknowledged",
         PaymentStatus::Refused(_) => "conflict",
         PaymentStatus::Invalid(_) => "invalid",
+        PaymentStatus::Rejected(_) => "rejected",
         PaymentStatus::Unknown { .. } => "unknown",
     }
 }
@@ -185,6 +186,7 @@ fn describe_failure(reference: &Reference, status: &PaymentStatus) -> Option<Str
         PaymentStatus::Paid { .. } => return None,
         PaymentStatus::Refused(refusal) => (refusal.to_string(), refusal.get_next_action()),
         PaymentStatus::Invalid(violation) => (violation.to_string(), None),
+        PaymentStatus::Rejected(deadline) => (deadline.to_string(), None),
         PaymentStatus::Unknown { cause, .. } => {
             (format!("is unknown: {cause}"), cause.get_next_action())
         }

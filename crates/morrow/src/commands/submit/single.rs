@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, Outcome};
 use morrow_crypto::PublicKey;
-use morrow_payments::{Order, Payer, Payment, PaymentStatus, Reference, parse_decimal_amount};
-use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Network, Receipt, TransferId};
+use morrow_payments::{
+    Order, Payer, Payment, PaymentStatus, Reference, Timestamp, parse_decimal_amount,
+};
+use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Memo, Network, Receipt, TransferId};
 use tokio::time::Instant;
 
 use super::{describe_failure, get_status_name};
@@ -43,6 +45,12 @@ pub struct TransferArguments {
         hide_default_value = true
     )]
     memo: String,
+    /// The id by which the receiver matches the payment. Every member can read it
+    #[arg(long, value_name = "TEXT")]
+    end_to_end_id: Option<String>,
+    /// Reject the payment unless a block up to this time (RFC 3339) orders it
+    #[arg(long, value_name = "TIME", conflicts_with = "id")]
+    expires_at: Option<Timestamp>,
     /// Write the receipt, for `morrow verify`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -72,11 +80,19 @@ impl TransferArguments {
             })?,
             None => self.amount.context("--amount is required")?.0,
         };
+        let memo = Memo {
+            expires_at_ms: self.expires_at.map(|it| it.0),
+            end_to_end_id: self.end_to_end_id.as_deref(),
+            body: self.memo.as_bytes(),
+            ..Memo::default()
+        };
         Ok(Payment {
             receiver: self.receiver.context("--receiver is required")?,
             amount,
             currency,
-            memo: self.memo.clone().into_bytes(),
+            memo: memo
+                .encode()
+                .map_err(|error| UsageError(error.to_string()))?,
         })
     }
 
@@ -123,7 +139,9 @@ impl TransferArguments {
                 );
                 (result, false)
             }
-            PaymentStatus::Invalid(_) => (TransferResult::new(status_name, sender, None), false),
+            PaymentStatus::Invalid(_) | PaymentStatus::Rejected(_) => {
+                (TransferResult::new(status_name, sender, None), false)
+            }
             PaymentStatus::Unknown { id, .. } => {
                 (TransferResult::new(status_name, sender, id), false)
             }

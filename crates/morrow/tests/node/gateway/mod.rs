@@ -4,6 +4,7 @@ mod answers;
 mod api;
 mod conflicts;
 mod credentials;
+mod deadlines;
 mod faults;
 mod node_lists;
 pub mod property;
