@@ -1,0 +1,60 @@
+# Deriving the payment state from the log
+
+## The problem
+
+A model that tested release 0.4.0 as a large bank measured a gateway at 19,000 payments a second, and at 2,450 when it was offered 40,000.
+Each payment waited for a commit, dirtied a 4 KB leaf of a B+ tree and took 1,170 bytes. A lost file was rebuilt at 32,000 payments a second.
+Its prototype recorded no attempts, kept sorted index files, and sustained 50,000 a second without HTTP, receipts or spellings.
+
+## Where the pages live
+
+| Option | Verdict |
+|---|---|
+| A directory of append-only files and a manifest, as planned | Not built. The documented backup is `VACUUM INTO`, which would then silently copy no payment. Commands and a gateway also share the state, which needs a second protocol for locks and for deleting merged files. |
+| A library's log-structured store | Not built. It has the same two problems, and an absence would not be verified against the cursor's version. |
+| **Immutable pages in the same SQLite file** | Backups, restores and the process tests stay. It costs a second write of each byte, through the write-ahead log. |
+
+The index maps a uniform 64-bit key to a row id, so a key's page follows from its value, and a merge can stop after any range of keys. Each commit does a bounded part of each merge,
+so there is no compaction thread. A page never changes, so a salted checksum replaces the tree of checksums.
+
+The plan's 24-byte entries were to be the whole state. The list of lost payments needs the reference, the rule for files needs the time and a fingerprint, and a spelling needs the signature.
+So each payment also has a record. A group of 64 receipts has one header, and only the Merkle nodes that its transfers do not determine. Earlier formats' receipts stay in their table, so no conversion can lose one.
+
+## Several processes without a lock
+
+| Option | Verdict |
+|---|---|
+| An overlay for simple payments, and transactions for the rest | Not built: every rule would exist twice. |
+| Commands send their work to the gateway | Not built: a new local protocol, and commands must also work without one. |
+| **Replay** | Each job compares the file's version. After another process's commit, the engine loads that version and applies its unstored pages and outcomes again. They are facts about the log, so their order does not matter. |
+
+A stopped command now blocks only the gateway's commits, so the timer that killed it after 3 s is deleted. The unstored changes are limited to about 500,000 payments, after which payments wait again.
+
+## Attempts
+
+Only `--skip-pruned` and the rule for files need stored attempts. Commands still store theirs. The study proposed one mark for each slot, but a stopped command would then block a gateway within two slots.
+A gateway stores one mark at its start instead, and replaces it with its open attempts at a clean stop. After a kill, blocks are skipped only with a second confirmation.
+A file's check no longer sees a gateway's payments in flight, only those in the log.
+
+## The reference window
+
+Forgetting is safe for one reference: it is paid at most five minutes before its `created_at`. Spellings were the trap. The second spelling has its own id only while the first is remembered,
+so two copies that forget at different times would sign two ids. A request with `created_at` therefore never takes a second spelling.
+
+## Deadlines
+
+A repeat has the same id with any deadline, so contents are compared without it. A rejection needs a verified block after the deadline, and a verified block that enforces deadlines.
+The attempt stays until its slot ends, because a request with a later deadline may share it.
+
+## The simulation
+
+Its first seed found a double payment that the earlier code has too. Spelling A pays under the shared id, and B under its own. A generation withdraws both, a validator replays B's transfer, and a new request for B takes the free shared id.
+A payment under a spelling's own id is now also searched after a generation. **The race within that slot is open** (`known_issue_withdrawn_spelling_is_paid_once_within_its_slot`).
+Reusing B's own id is worse, because another copy would take the shared one without any replay. Paying nothing until the slot ends would close it, but stops every bank for up to 5.5 minutes after each generation.
+
+Otherwise 10,000 seeds of 600 steps passed, before deadlines were added. Seed 383 failed only because the checker expected a forgotten payment among the lost ones. Seven weakenings are caught.
+
+## Derived accounts (not built)
+
+A tag depends on the sender's secret, so one index can serve many accounts. Rows and receipt groups still take the sender from the file.
+A rebuild must recognize its accounts in whole blocks without knowing their names, and anybody can copy an id. A nonce that is derived from the master key and the signed contents would mark a transfer unforgeably.
