@@ -53,8 +53,3 @@ A payment under a spelling's own id is now also searched after a generation. **T
 Reusing B's own id is worse, because another copy would take the shared one without any replay. Paying nothing until the slot ends would close it, but stops every bank for up to 5.5 minutes after each generation.
 
 Otherwise 10,000 seeds of 600 steps passed, before deadlines were added. Seed 383 failed only because the checker expected a forgotten payment among the lost ones. Seven weakenings are caught.
-
-## Derived accounts (not built)
-
-A tag depends on the sender's secret, so one index can serve many accounts. Rows and receipt groups still take the sender from the file.
-A rebuild must recognize its accounts in whole blocks without knowing their names, and anybody can copy an id. A nonce that is derived from the master key and the signed contents would mark a transfer unforgeably.

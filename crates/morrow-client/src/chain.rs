@@ -61,14 +61,14 @@ impl VerifiedBlock {
         (self.certified.header.first_sequence..).zip(transfers)
     }
 
-    /// Returns the receipts of the transfers of `sender`, in log order.
-    pub fn list_receipts(&self, sender: &PublicKey) -> Vec<Receipt> {
+    /// Returns the receipts of the transfers whose sender `is_listed`, in log order.
+    pub fn list_receipts(&self, is_listed: impl Fn(&PublicKey) -> bool) -> Vec<Receipt> {
         let transfers = || self.chunks.iter().flat_map(TransferList::iter);
         let tree = LazyCell::new(|| {
             MerkleTree::new(transfers().map(|it| hash_leaf(it.as_bytes())).collect())
         });
         (transfers().zip(0..))
-            .filter(|(transfer, _)| transfer.get_sender() == *sender)
+            .filter(|(transfer, _)| is_listed(&transfer.get_sender()))
             .map(|(transfer, position)| Receipt {
                 certified: self.certified,
                 position,

@@ -53,6 +53,9 @@ struct Arguments {
     /// Count overload and unknown results, instead of failing
     #[arg(long)]
     allow_overload: bool,
+    /// For a master key: each payment is from a random one of so many accounts
+    #[arg(long)]
+    account_count: Option<u32>,
     /// Also write the schedule for `morrow bench load --trace`
     #[arg(long)]
     trace: Option<PathBuf>,
@@ -91,9 +94,12 @@ impl Arguments {
     fn create_request(&self, index: usize, token: &str) -> Result<Request<Full<Bytes>>> {
         let (receiver, memo) = ("ab".repeat(32), "m".repeat(self.memo_bytes));
         let format_payment = |offset: usize| {
+            let account = (self.account_count).map_or(String::new(), |count| {
+                format!(r#""account":"{}","#, rand::random_range(0..count))
+            });
             let (reference, amount) = (rand::random::<u128>(), index * self.batch_size + offset);
             format!(
-                r#"{{"reference":"load{reference:032x}","receiver":"{receiver}","amount":{amount},"currency":"EUR","memo":"{memo}"}}"#
+                r#"{{{account}"reference":"load{reference:032x}","receiver":"{receiver}","amount":{amount},"currency":"EUR","memo":"{memo}"}}"#
             )
         };
         let payments = Vec::from_iter((1..=self.batch_size).map(format_payment)).join(",");

@@ -57,7 +57,11 @@ impl Gateway {
         Ok(())
     }
 
-    fn check_request(&self, origin: Origin) -> Result<(), ApiError> {
+    fn check_request(&self, reference: &Reference, origin: Origin) -> Result<(), ApiError> {
+        if let Err(violation) = self.payer.get_state_file().check_account(reference) {
+            return Err(ErrorCode::InvalidRequest
+                .with_message(format_args!("reference {reference} {violation}")));
+        }
         if self.limits.requires_creation_time && origin == Origin::Program {
             return Err(ErrorCode::InvalidRequest.with_message(
                 "created_at is required, because the gateway has a reference window",
@@ -106,7 +110,7 @@ pub async fn post_lookup(State(server): State<Server>, body: Body) -> Result<Res
     let gateway = server.get_gateway();
     let (reference, origin) =
         parse_lookup(&gateway.capacity.read_body(body, MAX_PAYMENT_BYTES).await?.0)?;
-    gateway.check_request(origin)?;
+    gateway.check_request(&reference, origin)?;
     let (permit, limit) = (
         gateway.capacity.payments.acquire_permit(1)?,
         gateway.payer.get_timeout(),
@@ -146,7 +150,7 @@ async fn pay_orders(
     body_permit: OwnedSemaphorePermit,
 ) -> Result<(Vec<PaymentResult>, OwnedSemaphorePermit), ApiError> {
     let gateway = server.get_gateway();
-    (orders.iter()).try_for_each(|it| gateway.check_request(it.origin))?;
+    (orders.iter()).try_for_each(|it| gateway.check_request(&it.reference, it.origin))?;
     // The member may have left while the body arrived.
     gateway
         .check_token_member(gateway.get_followed_epoch())

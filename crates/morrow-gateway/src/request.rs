@@ -22,6 +22,7 @@ pub const MAX_BATCH_COUNT: usize = 10_000;
 #[serde(deny_unknown_fields)]
 struct PaymentBody {
     reference: String,
+    account: Option<String>,
     created_at: Option<String>,
     receiver: String,
     amount: Option<Amount>,
@@ -39,6 +40,7 @@ struct PaymentBody {
 #[serde(deny_unknown_fields)]
 struct LookupBody {
     reference: String,
+    account: Option<String>,
     created_at: Option<String>,
 }
 
@@ -64,7 +66,7 @@ pub fn parse_order(body: &[u8]) -> Result<Order, ApiError> {
 pub fn parse_lookup(body: &[u8]) -> Result<(Reference, Origin), ApiError> {
     let body = parse_json::<LookupBody>(body)?;
     Ok((
-        parse_field("reference", &body.reference)?,
+        parse_reference(&body.reference, body.account)?,
         parse_origin(body.created_at)?,
     ))
 }
@@ -91,6 +93,13 @@ pub fn parse_block_range(query: &str) -> Result<FollowConfig, ApiError> {
         to_height: to_height.map(|height| Height(height.get())),
         ..FollowConfig::new(Height(from_height.get()))
     })
+}
+
+fn parse_reference(text: &str, account: Option<String>) -> Result<Reference, ApiError> {
+    let account = account
+        .map(|name| parse_field("account", &name))
+        .transpose()?;
+    Ok(parse_field::<Reference>("reference", text)?.with_account(account.as_ref()))
 }
 
 fn parse_origin(created_at: Option<String>) -> Result<Origin, ApiError> {
@@ -146,7 +155,7 @@ impl PaymentBody {
             }
         };
         Ok(Order {
-            reference: parse_field("reference", &self.reference)?,
+            reference: parse_reference(&self.reference, self.account)?,
             payment: Payment {
                 receiver: parse_field::<Address>("receiver", &self.receiver)?.0,
                 amount,

@@ -3,18 +3,23 @@
 //! All spellings of a reference share their first id, as in every release. The signature's nonce
 //! depends on the exact spelling, so the log tells the key's holder which spelling a transfer paid.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
-use morrow_crypto::{Digest, LabeledSigner, PublicKey, SigningKey};
-use morrow_types::{Network, Transfer, TransferRef};
+use morrow_client::VerifiedBlock;
+use morrow_crypto::{Digest, LabeledSigner, PublicKey};
+use morrow_types::{Network, Receipt, Transfer, TransferRef};
+use rayon::prelude::*;
 
 use crate::decision::Attempt;
 use crate::id::{SlotSchedule, TagKey};
-use crate::{Order, Reference};
+use crate::{ExternalSigner, MasterKey, Order, PaymentKey, PolicyViolation, Reference};
+
+/// For fewer, waking a thread costs more processor time than the signatures.
+const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
 /// The first bytes of a signature, which depend on its nonce.
 pub type SignaturePrefix = [u8; 16];
@@ -26,10 +31,16 @@ pub struct Account {
     pub tag_key: TagKey,
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
-    signer: LabeledSigner,
+    signer: Signer,
     /// The signatures that this process is sending, each with the hash of the reference that it commits
     /// to. Recognizing them here spares the engine's thread a signature for each payment.
     in_flight: Mutex<HashMap<SignaturePrefix, u64>>,
+}
+
+enum Signer {
+    Local(Box<LabeledSigner>),
+    Master(Box<MasterKey>),
+    External(Arc<dyn ExternalSigner>),
 }
 
 /// Keeps signatures in [`Account::in_flight`] until it is dropped.
@@ -39,16 +50,89 @@ pub struct InFlightGuard {
 }
 
 impl Account {
-    pub fn new(key: &SigningKey, network: &Network) -> Self {
-        let sender = key.public_key();
-        Self {
+    pub fn new(key: impl Into<PaymentKey>, network: &Network) -> Result<Self> {
+        let key = key.into();
+        let sender = key.get_public_key();
+        let (tag_key, signer) = match key {
+            PaymentKey::Local(key) => (
+                TagKey::new(&key),
+                Signer::Local(LabeledSigner::new(&key).into()),
+            ),
+            PaymentKey::Master(key) => (
+                TagKey::new(&key),
+                Signer::Master(MasterKey::new(&key).into()),
+            ),
+            PaymentKey::External(signer) => {
+                (TagKey::from_signer(&*signer)?, Signer::External(signer))
+            }
+        };
+        Ok(Self {
             sender,
             network: *network,
             schedule: SlotSchedule::new(network, &sender),
-            tag_key: TagKey::new(key),
-            signer: LabeledSigner::new(key),
+            tag_key,
+            signer,
             requires_generation: AtomicBool::new(false),
             in_flight: Mutex::default(),
+        })
+    }
+
+    /// Returns whether the spellings of a reference share a tag.
+    pub fn has_spellings(&self) -> bool {
+        matches!(self.signer, Signer::Local(_))
+    }
+
+    /// Validators cannot list the transfers of a master key, because they do not know its senders.
+    pub fn is_master(&self) -> bool {
+        matches!(self.signer, Signer::Master(_))
+    }
+
+    pub fn check_account(&self, reference: &Reference) -> Result<(), PolicyViolation> {
+        match (self.is_master(), reference.get_account()) {
+            (true, None) => Err(PolicyViolation::MissingAccount),
+            (false, Some(_)) => Err(PolicyViolation::UnexpectedAccount),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn has_signed(&self, transfer: TransferRef) -> bool {
+        match &self.signer {
+            Signer::Master(key) => {
+                self.schedule.is_derived(&transfer.get_id())
+                    && key.has_signed(&self.network, transfer)
+            }
+            _ => transfer.get_sender() == self.sender,
+        }
+    }
+
+    /// For a master key it can take a signature's time for each transfer.
+    pub fn list_receipts(&self, block: &VerifiedBlock) -> Vec<Receipt> {
+        if !self.is_master() {
+            return block.list_receipts(|sender| *sender == self.sender);
+        }
+        let transfers = block
+            .iter()
+            .filter(|(_, it)| self.schedule.is_derived(&it.get_id()));
+        let candidates = HashMap::<_, _>::from_iter(transfers.map(|(_, it)| (it.get_sender(), it)));
+        let own = candidates
+            .into_par_iter()
+            .filter(|(_, transfer)| self.has_signed(*transfer));
+        let senders: HashSet<_> = own.map(|(sender, _)| sender).collect();
+        block.list_receipts(|sender| senders.contains(sender))
+    }
+
+    /// Signs each of `attempts`, which has the index of its order.
+    pub fn sign_orders(
+        &self,
+        orders: &[Order],
+        attempts: Vec<(usize, Attempt)>,
+    ) -> Result<Vec<(usize, Transfer)>> {
+        let sign =
+            |(index, attempt): (usize, _)| Ok((index, self.sign_order(&orders[index], attempt)?));
+        let transfers = attempts.into_par_iter().map(sign);
+        match &self.signer {
+            Signer::External(signer) => signer.get_thread_pool().install(|| transfers.collect()),
+            _ => transfers.with_min_len(MIN_SIGNATURES_PER_THREAD).collect(),
         }
     }
 
@@ -58,9 +142,21 @@ impl Account {
         order: &Order,
         Attempt { id, is_exact, .. }: Attempt,
     ) -> Result<Transfer> {
-        let label = is_exact.then_some(order.reference.as_str().as_bytes());
-        let sign = |message: &[u8]| self.signer.sign_message(label, message);
-        Ok((order.payment.to_fields(self.sender, id)).sign_with(&self.network, sign)?)
+        let (network, fields) = (&self.network, order.payment.to_fields(self.sender, id));
+        Ok(match &self.signer {
+            Signer::Local(signer) => {
+                let label = is_exact.then_some(order.reference.as_str().as_bytes());
+                fields.sign_with(network, |message| signer.sign_message(label, message))?
+            }
+            Signer::Master(key) => {
+                let name = order
+                    .reference
+                    .get_account()
+                    .ok_or(PolicyViolation::MissingAccount)?;
+                key.sign_payment(network, name, id, &order.payment)?
+            }
+            Signer::External(signer) => signer.sign_transfer(network, &fields)?,
+        })
     }
 
     /// Returns whether `transfer`, of the network `network_id`, was signed for `reference`. Releases
@@ -71,13 +167,17 @@ impl Account {
         network_id: Digest,
         reference: Option<&Reference>,
     ) -> bool {
+        let Signer::Local(signer) = &self.signer else {
+            // The id belongs to one reference.
+            return reference.is_some();
+        };
         let network = Network {
             id: network_id,
             ..self.network
         };
         let message = [&network.get_transfer_domain(), transfer.get_contents()].concat();
         let label = reference.map(|reference| reference.as_str().as_bytes());
-        self.signer.sign_message(label, &message) == transfer.get_signature()
+        signer.sign_message(label, &message) == transfer.get_signature()
     }
 
     pub fn mark_in_flight<'a>(

@@ -103,6 +103,9 @@ pub struct Attempt {
 }
 
 pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
+    if let Err(violation) = engine.account.check_account(&order.reference) {
+        return Ok(Decision::Invalid(violation));
+    }
     let refuse = |refusal, is_final| Ok(Decision::Refused { refusal, is_final });
     let tag = match resolve_reference(engine, &order.reference)? {
         Resolution::Found(entry, is_exact) => return decide_repeat(engine, order, entry, is_exact),

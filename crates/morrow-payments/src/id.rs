@@ -1,11 +1,12 @@
 //! Derives the id of a reference in each slot.
 
-use morrow_crypto::{Digest, PublicKey, SigningKey, hash_parts};
+use anyhow::{Result, ensure};
+use morrow_crypto::{Digest, PublicKey, SignedMessage, SigningKey, hash_parts, verify_signature};
 use morrow_types::{MAX_ID_LEAD_MS, Network, TransferId};
 use zeroize::Zeroizing;
 
-use crate::Reference;
 use crate::payment::truncate_digest;
+use crate::{ExternalSigner, Reference};
 
 /// The 74 bits that all ids of one reference share, as the last ten bytes of the UUID.
 pub type Tag = [u8; 10];
@@ -19,6 +20,26 @@ impl TagKey {
         Self(hash_parts(&[b"morrow/v1/reference-key", &*seed]).0.into())
     }
 
+    /// Every copy of the key gets the same signature, so no further secret must be shared.
+    pub fn from_signer(signer: &dyn ExternalSigner) -> Result<Self> {
+        let (key, message) = (signer.get_public_key(), &b"morrow/v1/reference-key"[..]);
+        let signature = signer.sign_message(message)?;
+        ensure!(
+            verify_signature(&SignedMessage {
+                key,
+                signature,
+                message
+            }) && signer.sign_message(message)? == signature,
+            "the signatures of key {key} are invalid or not deterministic, so it cannot derive ids"
+        );
+        Ok(Self(hash_parts(&[message, &signature.0]).0.into()))
+    }
+
+    /// Lets a state file notice a token that signs differently with the same key.
+    pub fn compute_fingerprint(&self) -> Tag {
+        self.hash_text(3, "")
+    }
+
     /// Returns the tag of a normalized reference, which all of its spellings share.
     pub fn derive_tag(&self, normalized: &str) -> Tag {
         self.hash_text(0, normalized)
@@ -26,7 +47,7 @@ impl TagKey {
 
     /// Returns the tag of one spelling, for use once another has paid under the shared tag.
     pub fn derive_spelling_tag(&self, reference: &Reference) -> Tag {
-        self.hash_text(2, reference.as_str())
+        self.hash_text(2, &reference.0)
     }
 
     /// Returns the tag of one spelling on one network. A migrated record can hold a reference

@@ -16,6 +16,7 @@ pub async fn look_up_reference<'a>(
     reference: &Reference,
     origin: Origin,
 ) -> Result<ReferenceState> {
+    own_log.state_file.check_account(reference)?;
     let mut lookups = FuturesUnordered::new();
     for log in logs {
         lookups.push(look_up_in_log(log, reference, origin));

@@ -248,14 +248,18 @@ impl Payer {
     /// Returns the receipt of `settlement`, from the record or else from the validators.
     pub async fn fetch_receipt(&self, settlement: Settlement) -> Result<Receipt> {
         let is_sender = |it: &&StateFile| it.get_sender() == settlement.sender;
-        let state_file = self
-            .iter_state_files()
-            .find(is_sender)
-            .unwrap_or(&self.log.state_file);
-        let receipt = match state_file
-            .query(move |it| it.get_receipt(settlement))
-            .await?
+        let state_file = (self.iter_state_files().find(is_sender)).unwrap_or(&self.log.state_file);
+        let mut stored = None;
+        // The sender of a derived account does not show which master key has paid.
+        for candidate in (self.iter_state_files())
+            .filter(|it| it.account.is_master() || is_sender(it))
+            .collect::<Vec<_>>()
         {
+            stored = stored.or(candidate
+                .query(move |it| it.get_receipt(settlement))
+                .await?);
+        }
+        let receipt = match stored {
             Some(stored) if stored.has_valid_checksum => return Ok(stored.receipt),
             Some(stored) if self.is_valid(&stored.receipt) => stored.receipt,
             _ => self.request_receipt(settlement).await?,

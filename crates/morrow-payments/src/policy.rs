@@ -41,6 +41,10 @@ pub enum PolicyViolation {
     },
     #[error("has the amount 0, which needs --allow-zero-amount")]
     ZeroAmount,
+    #[error("needs an account, because the key is a master key")]
+    MissingAccount,
+    #[error("names an account, which only a key from `morrow keygen --accounts` has")]
+    UnexpectedAccount,
     #[error("has a deadline, which the network does not enforce until its protocol is upgraded")]
     UnenforcedDeadline,
     #[error("has a memo of {0} bytes, above the limit of {MAX_MEMO_BYTES}")]

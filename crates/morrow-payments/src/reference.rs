@@ -6,7 +6,7 @@ use std::str::FromStr;
 use caseless::Caseless;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::get_regex;
+use crate::{AccountName, get_regex};
 
 /// The longest reference.
 pub const MAX_REFERENCE_BYTES: usize = 140;
@@ -27,14 +27,40 @@ pub enum ReferenceError {
     Placeholder,
 }
 
-/// A reference, exactly as the user spelled it.
+/// No reference has a control character.
+const ACCOUNT_SEPARATOR: char = '\u{1f}';
+
+/// A reference, exactly as the user spelled it. For a master key it also names its account.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Reference(pub(crate) Box<str>);
 
 impl Reference {
     /// Returns the text as it was spelled.
     pub fn as_str(&self) -> &str {
-        &self.0
+        self.split_account().map_or(&self.0, |(_, text)| text)
+    }
+
+    /// Returns the reference with the same text in `account`.
+    pub fn with_account(self, account: Option<&AccountName>) -> Self {
+        match account {
+            Some(name) => Self(
+                format!(
+                    "{ACCOUNT_SEPARATOR}{name}{ACCOUNT_SEPARATOR}{}",
+                    self.as_str()
+                )
+                .into(),
+            ),
+            None => self,
+        }
+    }
+
+    /// Returns the name of its derived account.
+    pub fn get_account(&self) -> Option<&str> {
+        self.split_account().map(|(name, _)| name)
+    }
+
+    fn split_account(&self) -> Option<(&str, &str)> {
+        (self.0.strip_prefix(ACCOUNT_SEPARATOR)?).split_once(ACCOUNT_SEPARATOR)
     }
 
     /// Returns the form that all spellings of one reference share. It ignores letter case, Unicode
@@ -43,7 +69,7 @@ impl Reference {
     ///
     /// Ids are derived from it, so a change of this function can pay a reference again.
     pub fn normalize(&self) -> String {
-        normalize_text(&self.0)
+        normalize_text(self.as_str())
     }
 
     /// Like [`Self::normalize`], but fails for what a spreadsheet writes in place of a cell's value.
@@ -114,7 +140,8 @@ impl FromStr for Reference {
 /// Quoted, with invisible characters escaped.
 impl fmt::Display for Reference {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?}", self.0)
+        write!(formatter, "{:?}", self.as_str())?;
+        (self.get_account()).map_or(Ok(()), |name| write!(formatter, " of account {name}"))
     }
 }
 

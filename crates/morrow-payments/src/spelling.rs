@@ -22,6 +22,11 @@ pub enum Resolution {
 }
 
 pub fn resolve_reference(engine: &mut Engine, reference: &Reference) -> Result<Resolution> {
+    if !engine.account.has_spellings() {
+        let tag = engine.account.tag_key.derive_spelling_tag(reference);
+        return Ok((engine.get_entry(&tag)?)
+            .map_or(Resolution::Unused(tag), |it| Resolution::Found(it, true)));
+    }
     let normalized = reference.normalize();
     let shared_tag = engine.account.tag_key.derive_tag(&normalized);
     let mut shared = engine.get_entry(&shared_tag)?;

@@ -52,6 +52,7 @@ define_commands! {
     Evidence => evidence,
     Bench => bench,
     Keygen => keygen,
+    Address => address,
     Submit => submit,
     Gateway => gateway,
     Reconcile => reconcile,

@@ -5,7 +5,7 @@ use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use sha2::Sha512;
 use zeroize::Zeroizing;
 
-use crate::{Signature, SigningKey, hash_parts};
+use crate::{PublicKey, Signature, SigningKey, hash_parts};
 
 /// Signs deterministically, with a nonce that also depends on a label. The result is an ordinary
 /// signature. The holder of the key tests a guess at its label by signing the message again.
@@ -20,6 +20,20 @@ impl LabeledSigner {
         let secret = ExpandedSecretKey::from(&*Zeroizing::new(key.to_seed()));
         let public = VerifyingKey::from(&secret);
         Self { secret, public }
+    }
+
+    /// Returns the signer of `seed`, with the nonces of this one. No message may be signed publicly by two
+    /// such signers, because that relates their secrets.
+    pub fn create_sibling(&self, seed: &[u8; 32]) -> Self {
+        let mut secret = ExpandedSecretKey::from(seed);
+        secret.hash_prefix = self.secret.hash_prefix;
+        let public = VerifyingKey::from(&secret);
+        Self { secret, public }
+    }
+
+    /// Returns the key that verifies the signatures.
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.public.to_bytes())
     }
 
     /// Without a `label`, the result is that of [`SigningKey::sign`].

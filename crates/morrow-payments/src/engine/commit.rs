@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use morrow_types::{Height, Receipt, encode};
 
 use super::errors::check_sender;
@@ -125,6 +125,11 @@ impl Engine {
         self.attempts.load_update(attempts);
         self.settled_transfers.clear();
         self.network_number = self.add_network(self.account.network.id);
+        let fingerprint = self.account.tag_key.compute_fingerprint();
+        ensure!(
+            *self.summary.tag_key_fingerprint.get_or_insert(fingerprint) == fingerprint,
+            "the key's token signs differently than at the file's first use, so it would pay each reference again"
+        );
         self.check_lost_blocks()?;
         // Their attempts are gone, so the changes would add these payments without their references.
         for row in previous().flat_map(|it| &it.rows) {

@@ -13,6 +13,7 @@ use rangemap::{RangeMap, RangeSet};
 use super::errors::UnconfirmedCursor;
 use super::trust::StoredTrust;
 use crate::Timestamp;
+use crate::id::Tag;
 use crate::rotation::Retirement;
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
@@ -57,6 +58,8 @@ pub struct Summary {
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
     pub retirement: Option<Retirement>,
+    /// That of the secret from which the tags are derived.
+    pub tag_key_fingerprint: Option<Tag>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -223,6 +226,7 @@ impl Summary {
             service_ids: BTreeSet::new(),
             unfinished_rows: RangeMap::new(),
             retirement: None,
+            tag_key_fingerprint: None,
         }
     }
 }

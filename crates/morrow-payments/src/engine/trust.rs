@@ -28,6 +28,9 @@ pub struct StoredTrust {
 pub struct LostPayment {
     /// `None` if the file knew the payment only from the log.
     pub reference: Option<String>,
+    /// The derived account of the reference.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
     /// The id that was ordered.
     pub id: TransferId,
     /// The height in the withdrawn receipt.
@@ -160,6 +163,8 @@ impl Engine {
                     tracing::warn!(reference, id = %row.id, "an acknowledged payment is lost");
                 }
                 let payment = LostPayment {
+                    account: (row.reference.as_ref())
+                        .and_then(|it| it.get_account().map(str::to_owned)),
                     reference,
                     id: row.id,
                     height: settlement.height,

@@ -77,10 +77,16 @@ async fn compare_with_log(
         }
     };
     let idle_heights = transfer_height.map_or(trusted_height, |it| it.plus(1))..next_height;
-    let history =
-        client.check_sender_history(state_file.get_sender(), transfer_height, idle_heights);
+    let history = match state_file.account.is_master() {
+        true => SenderHistory::Unavailable,
+        false => {
+            client
+                .check_sender_history(state_file.get_sender(), transfer_height, idle_heights)
+                .await?
+        }
+    };
     let error = UnconfirmedCursor(next_height.minus(1));
-    match history.await? {
+    match history {
         SenderHistory::Contradicted => state_file.report_lost_blocks().await.map(Ok),
         SenderHistory::Confirmed => {
             // Without the transfer's timestamp, a loss of the cursor's block may include the transfer.

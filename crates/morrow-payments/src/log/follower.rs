@@ -144,6 +144,9 @@ impl LogFollower {
             Some(position) => position,
             None => read_cursor(&self.state_file).await?,
         };
+        if self.state_file.account.is_master() {
+            return self.download_blocks(start.height).await;
+        }
         // The first payment needs the latest block, and must not wait for the next one.
         let waits_for_block = self.next.is_some();
         let was_blocked = std::mem::take(&mut self.was_blocked);
@@ -227,10 +230,9 @@ impl LogFollower {
                 }
                 Err(error) => return Err(error.into()),
             };
-            let (header, receipts) = (
-                *block.get_header(),
-                block.list_receipts(&self.state_file.get_sender()),
-            );
+            let (header, account) = (*block.get_header(), self.state_file.account.clone());
+            let receipts =
+                tokio::task::spawn_blocking(move || account.list_receipts(&block)).await?;
             let is_last = header.height >= latest.height;
             height = header.height.plus(1);
             let is_overdue = Instant::now() >= deadline;
@@ -399,6 +401,9 @@ impl LogFollower {
 
 /// Returns a lister that has confirmed a page from the cursor on.
 async fn wait_for_listing(client: Client, state_file: StateFile) -> Result<TransferLister> {
+    if state_file.account.is_master() {
+        return std::future::pending().await;
+    }
     let mut lister = TransferLister::new(client, state_file.get_sender());
     loop {
         // After the pause, blocks follow this position even if the cursor keeps up with the log.

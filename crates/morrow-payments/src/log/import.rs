@@ -74,7 +74,7 @@ impl<'a> LogImport<'a> {
             ChainError::WrongLaneIndexes(header.height)
         );
         check_recoveries(self.state_file.get_network(), &header, lane_indexes)?;
-        let receipts = block.list_receipts(&self.state_file.account.sender);
+        let receipts = self.state_file.account.list_receipts(block);
         self.add_contents(header, receipts).await
     }
 

@@ -3,7 +3,6 @@
 use anyhow::{Result, bail};
 use morrow_client::{Outcome, UnknownCause};
 use morrow_types::{IdAge, Receipt, Transfer, TransferId};
-use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -12,9 +11,6 @@ use crate::decision::Attempt;
 use crate::engine::{Change, Outcomes};
 use crate::state_file::Durability;
 use crate::{PaymentStatus, Timestamp, UnknownResult};
-
-/// For fewer, waking a thread costs more processor time than the signatures.
-const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
 impl PaymentRun<'_> {
     /// Sends the attempt of each open order. An order stays open if its id has expired, if another
@@ -102,13 +98,7 @@ impl PaymentRun<'_> {
             .map(|index| (index, self.attempts[&index]))
             .collect();
         let (orders, account) = (self.orders.clone(), self.log.state_file.account.clone());
-        let sign = move |(index, attempt): (usize, _)| {
-            Ok((index, account.sign_order(&orders[index], attempt)?))
-        };
-        let attempts = attempts
-            .into_par_iter()
-            .with_min_len(MIN_SIGNATURES_PER_THREAD);
-        tokio::task::spawn_blocking(move || attempts.map(sign).collect()).await?
+        tokio::task::spawn_blocking(move || account.sign_orders(&orders, attempts)).await?
     }
 
     async fn start_submissions(

@@ -157,7 +157,7 @@ impl Simulation {
 
     fn start_process(&self, file: &mut File, index: usize) -> Result<()> {
         let is_alone = file.processes.iter().all(Option::is_none);
-        let account = Account::new(&self.key, &self.validators.network);
+        let account = Account::new(&self.key, &self.validators.network).unwrap();
         let process = file.processes[index].insert(Process::start(account, &file.version));
         process.run_transaction(&mut file.version, |engine| {
             if is_alone {

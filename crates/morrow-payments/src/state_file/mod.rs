@@ -22,7 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 pub(crate) use damage::TransactionError;
 use file::Database;
-use morrow_crypto::{PublicKey, SigningKey};
+use morrow_crypto::PublicKey;
 use morrow_types::{Height, LogHeader, LogVerifier, Network, Receipt};
 pub use suspension::defer_suspension;
 pub(crate) use threads::Durability;
@@ -32,7 +32,9 @@ use crate::account::Account;
 use crate::engine::errors::check_sender;
 use crate::engine::summary::{self, Summary};
 use crate::engine::{Change, Engine};
-use crate::{LogSpan, LostPayment, Reference, Timestamp, UnreadyCause};
+use crate::{
+    LogSpan, LostPayment, PaymentKey, PolicyViolation, Reference, Timestamp, UnreadyCause,
+};
 
 /// An open record. Clones and tasks share it, and other processes can open the same file.
 #[derive(Clone)]
@@ -54,11 +56,11 @@ impl StateFile {
     /// older format. Each may lack payments that the log cannot supply.
     pub fn open(
         path: &Path,
-        key: &SigningKey,
+        key: impl Into<PaymentKey>,
         network: &Network,
         is_adopted: bool,
     ) -> Result<Self> {
-        let account = Arc::new(Account::new(key, network));
+        let account = Arc::new(Account::new(key, network)?);
         let description = format!("cannot use state file {}", path.display());
         let file = Database::open(path, &account, is_adopted).map_err(damage::classify_error);
         let file = file.context(description.clone())?;
@@ -71,6 +73,11 @@ impl StateFile {
     /// Returns the account's public key.
     pub fn get_sender(&self) -> PublicKey {
         self.account.sender
+    }
+
+    /// Fails unless `reference` has an account exactly if the key is a master key.
+    pub fn check_account(&self, reference: &Reference) -> Result<(), PolicyViolation> {
+        self.account.check_account(reference)
     }
 
     /// Returns the network for which the record was opened.
@@ -167,10 +174,10 @@ impl StateFile {
 
     /// Records a receipt that the caller has verified. Returns whether it settled a reference.
     pub async fn add_receipt(&self, receipt: Receipt) -> Result<bool> {
-        check_sender(
-            &receipt.transfer.to_ref().get_sender(),
-            &self.account.sender,
-        )?;
+        let transfer = receipt.transfer.to_ref();
+        if !self.account.has_signed(transfer) {
+            check_sender(&transfer.get_sender(), &self.account.sender)?;
+        }
         self.execute(move |engine| {
             let header = &receipt.certified.header;
             engine.get_cursor().anchors.retain_last_transfer();

@@ -73,8 +73,13 @@ impl StateFile {
         self.query(move |engine| {
             let mut unpaid = Vec::new();
             for payment in payments {
+                let account = payment.account.as_deref().map(str::parse).transpose()?;
                 let state = match payment.reference.as_deref() {
-                    Some(text) => find_state(engine, &Reference(text.into()), Origin::Program)?,
+                    Some(text) => find_state(
+                        engine,
+                        &Reference(text.into()).with_account(account.as_ref()),
+                        Origin::Program,
+                    )?,
                     None => None,
                 };
                 if !matches!(state, Some(ReferenceState::Paid(_))) {

@@ -19,6 +19,8 @@ const HAS_FINGERPRINT: u16 = 1 << 4;
 const HAS_FIELD_DIGESTS: u16 = 1 << 5;
 const IS_PAID: u16 = 1 << 6;
 const HAS_NEW_CONTEXT: u16 = 1 << 7;
+/// It is also a bit of a transfer's length.
+const HAS_NEW_SENDER: u16 = 1 << 15;
 
 /// The fields that an entry mostly shares with the previous one.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +31,7 @@ struct Context {
 }
 
 pub struct EntryCodec {
+    /// That of the previous payment, or at first of the state file.
     sender: PublicKey,
     context: Context,
 }
@@ -49,7 +52,10 @@ impl EntryCodec {
         };
         let new_context =
             (std::mem::replace(&mut self.context, context) != context).then_some(context);
+        let new_sender = (entry.settlement.map(|it| it.sender))
+            .filter(|it| std::mem::replace(&mut self.sender, *it) != *it);
         let flags = [
+            (HAS_NEW_SENDER, new_sender.is_some()),
             (HAS_REFERENCE, entry.reference.is_some()),
             (IS_EXACT, entry.is_exact),
             (HAS_TRANSFER, entry.transfer.is_some()),
@@ -63,8 +69,9 @@ impl EntryCodec {
             .sum::<u16>()
             .serialize(bytes)?;
         write_present(new_context, bytes)?;
+        write_present(new_sender, bytes)?;
         if let Some(transfer) = &entry.transfer {
-            encode_transfer(transfer, bytes)?;
+            encode_transfer(&mut self.sender, transfer, bytes)?;
         } else {
             (entry.id.as_bytes(), entry.digest).serialize(bytes)?;
             write_present(entry.fingerprint, bytes)?;
@@ -82,13 +89,14 @@ impl EntryCodec {
         let flags = u16::deserialize(bytes)?;
         let has_flag = |flag| flags & flag != 0;
         self.context = read_present(has_flag(HAS_NEW_CONTEXT), bytes)?.unwrap_or(self.context);
+        self.sender = read_present(has_flag(HAS_NEW_SENDER), bytes)?.unwrap_or(self.sender);
         let Context {
             network_number,
             height,
             timestamp_ms,
         } = self.context;
         let mut entry = if has_flag(HAS_TRANSFER) {
-            let transfer = decode_transfer(self.sender, bytes)?;
+            let transfer = decode_transfer(&mut self.sender, bytes)?;
             let (id, payment) = (transfer.to_ref().get_id(), Payment::from(transfer.to_ref()));
             Entry {
                 transfer: Some(transfer),
@@ -124,18 +132,29 @@ impl EntryCodec {
     }
 }
 
-/// A transfer starts with its id and its sender, which is omitted.
-pub fn encode_transfer(transfer: &Transfer, bytes: &mut Vec<u8>) -> Result<()> {
+/// A transfer starts with its id and its sender, which is omitted if it equals `previous_sender`.
+pub fn encode_transfer(
+    previous_sender: &mut PublicKey,
+    transfer: &Transfer,
+    bytes: &mut Vec<u8>,
+) -> Result<()> {
     let transfer = transfer.to_ref();
+    let new_sender =
+        Some(transfer.get_sender()).filter(|it| std::mem::replace(previous_sender, *it) != *it);
     let rest = &transfer.as_bytes()[size_of::<TransferId>() + size_of::<PublicKey>()..];
-    (transfer.get_id().as_bytes(), rest.len() as u16).serialize(bytes)?;
+    let length = rest.len() as u16 | new_sender.map_or(0, |_| HAS_NEW_SENDER);
+    (transfer.get_id().as_bytes(), length).serialize(bytes)?;
+    write_present(new_sender, bytes)?;
     bytes.extend_from_slice(rest);
     Ok(())
 }
 
-pub fn decode_transfer(sender: PublicKey, bytes: &mut &[u8]) -> Result<Transfer> {
+pub fn decode_transfer(sender: &mut PublicKey, bytes: &mut &[u8]) -> Result<Transfer> {
     let (id, length) = <([u8; 16], u16)>::deserialize(bytes)?;
-    let rest = bytes.split_off(..usize::from(length)).unwrap_or_default();
+    *sender = read_present(length & HAS_NEW_SENDER != 0, bytes)?.unwrap_or(*sender);
+    let rest = bytes
+        .split_off(..usize::from(length & !HAS_NEW_SENDER))
+        .unwrap_or_default();
     Transfer::decode([&id[..], &sender.0, rest].concat().into()).map_err(Error::other)
 }
 

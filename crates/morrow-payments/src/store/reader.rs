@@ -175,8 +175,12 @@ impl Store for StoreReader {
             it.get_sequence() == settlement.sequence && Settlement::from(it) == settlement
         };
         if !reader.receipts.iter().any(is_match) {
-            reader.receipts =
-                receipts::read_nearby_receipts(&reader.connection, network_number, settlement)?;
+            reader.receipts = receipts::read_nearby_receipts(
+                &reader.connection,
+                reader.sender,
+                network_number,
+                settlement,
+            )?;
         }
         match reader.receipts.iter().find(|it| is_match(it)) {
             Some(receipt) => Ok(Some(StoredReceipt {

@@ -9,15 +9,15 @@ use morrow_types::{CertifiedHeader, Receipt, encode, hash_leaf, hash_node};
 
 use super::entries::{decode_transfer, encode_transfer};
 
-/// `receipts` must be ascending, and have one sender. Returns `None` if a path is incomplete.
-pub fn encode_group(receipts: &[&Receipt]) -> Option<Vec<u8>> {
+/// `receipts` must be ascending. Returns `None` if a path is incomplete.
+pub fn encode_group(mut sender: PublicKey, receipts: &[&Receipt]) -> Option<Vec<u8>> {
     let certified = receipts.first()?.certified;
     let mut bytes = encode(&(
         certified,
         Vec::from_iter(receipts.iter().map(|it| it.position)),
     ));
     for receipt in receipts {
-        encode_transfer(&receipt.transfer, &mut bytes).ok()?;
+        encode_transfer(&mut sender, &receipt.transfer, &mut bytes).ok()?;
     }
     // The index of each known node of a level, and the path above it.
     let mut nodes = Vec::from_iter(receipts.iter().map(|it| (it.position, &it.path[..])));
@@ -42,11 +42,11 @@ pub fn decode_positions(bytes: &mut &[u8]) -> Option<(CertifiedHeader, Vec<u32>)
     BorshDeserialize::deserialize(bytes).ok()
 }
 
-pub fn decode_group(sender: PublicKey, mut bytes: &[u8]) -> Option<Vec<Receipt>> {
+pub fn decode_group(mut sender: PublicKey, mut bytes: &[u8]) -> Option<Vec<Receipt>> {
     let (certified, positions) = decode_positions(&mut bytes)?;
     let (mut receipts, mut nodes) = (Vec::new(), BTreeMap::new());
     for position in positions {
-        let transfer = decode_transfer(sender, &mut bytes).ok()?;
+        let transfer = decode_transfer(&mut sender, &mut bytes).ok()?;
         nodes.insert(position, hash_leaf(transfer.to_ref().as_bytes()));
         receipts.push(Receipt {
             certified,

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
+use morrow_crypto::PublicKey;
 use morrow_types::{Height, Receipt, TransferId};
 use rusqlite::{Connection, OptionalExtension};
 
@@ -28,7 +29,8 @@ pub fn write_receipts(connection: &Connection, commit: &Commit) -> Result<()> {
             }
         }
         if let Some((first, last)) = group.first().zip(group.last()) {
-            let bytes = encode_group(&group).context("a receipt has no complete path")?;
+            let bytes = encode_group(commit.summary.sender, &group)
+                .context("a receipt has no complete path")?;
             insert.execute((
                 commit.network_number,
                 header.height.0,
@@ -46,6 +48,7 @@ pub fn write_receipts(connection: &Connection, commit: &Commit) -> Result<()> {
 /// Returns the receipts of the intact groups that may have that of `settlement`.
 pub fn read_nearby_receipts(
     connection: &Connection,
+    sender: PublicKey,
     network_number: u32,
     settlement: Settlement,
 ) -> Result<Vec<Receipt>> {
@@ -56,9 +59,7 @@ pub fn read_nearby_receipts(
         settlement.height,
         sequence..=sequence,
     )?;
-    let receipts = groups
-        .iter()
-        .filter_map(|it| decode_group(settlement.sender, it));
+    let receipts = groups.iter().filter_map(|it| decode_group(sender, it));
     Ok(receipts.flatten().collect())
 }
 
@@ -112,19 +113,28 @@ pub fn withdraw_receipts(connection: &Connection, commit: &Commit) -> Result<()>
         (number, first_height),
     )?;
     let mut insert = connection.prepare(
-        "INSERT INTO lost_payments VALUES (?1, ?2, ?3, ?4, ?5, ?6,
+        "INSERT INTO lost_payments VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7,
          (SELECT receipt FROM receipts WHERE network = ?1 AND sequence = ?6))",
     )?;
     let mut removal =
         connection.prepare("DELETE FROM receipts WHERE network = ? AND sequence = ?")?;
     for LostRow { tag, payment } in &commit.additions.lost_rows {
         let LostPayment {
+            account,
             reference,
             id,
             height,
             sequence,
         } = payment;
-        insert.execute((number, tag, reference, id.as_bytes(), height.0, sequence))?;
+        insert.execute((
+            number,
+            tag,
+            reference,
+            id.as_bytes(),
+            height.0,
+            sequence,
+            account,
+        ))?;
         removal.execute((number, sequence))?;
     }
     Ok(())
@@ -132,11 +142,12 @@ pub fn withdraw_receipts(connection: &Connection, commit: &Commit) -> Result<()>
 
 pub fn list_lost_rows(connection: &Connection, network_number: u32) -> Result<Vec<LostRow>> {
     let mut query = connection.prepare(
-        "SELECT tag, reference, id, height, sequence FROM lost_payments WHERE network = ? ORDER BY rowid",
+        "SELECT tag, reference, id, height, sequence, account FROM lost_payments WHERE network = ? ORDER BY rowid",
     )?;
     let rows = query.query_and_then([network_number], |row| {
-        let (tag, reference, id, height, sequence) = row.try_into()?;
+        let (tag, reference, id, height, sequence, account) = row.try_into()?;
         let payment = LostPayment {
+            account,
             reference,
             id: TransferId::from_bytes(id)?,
             height: Height(height),

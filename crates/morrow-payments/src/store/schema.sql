@@ -41,6 +41,7 @@ CREATE TABLE lost_payments (
     id BLOB NOT NULL,
     height INTEGER NOT NULL,
     sequence INTEGER NOT NULL,
+    account TEXT,
     -- The withdrawn row of `receipts`, if any.
     receipt BLOB
 ) STRICT;

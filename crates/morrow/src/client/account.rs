@@ -62,14 +62,14 @@ impl AccountArguments {
             network.id
         );
         let path = self.get_state_path();
-        if let Ok(state_file) = StateFile::open(&path, &key.signing_key, network, false) {
+        if let Ok(state_file) = StateFile::open(&path, key.open_payment_key()?, network, false) {
             ensure!(
                 !state_file.has_network().await?,
                 "state file {} needs no adoption, so omit --adopt-state",
                 path.display()
             );
         }
-        StateFile::open(&path, &key.signing_key, network, true)
+        StateFile::open(&path, key.open_payment_key()?, network, true)
     }
 
     fn get_state_path(&self) -> PathBuf {
@@ -104,7 +104,7 @@ pub async fn open_state_file(
     path: &Path,
     genesis: &Genesis,
 ) -> Result<StateFile> {
-    let state_file = StateFile::open(path, &key.signing_key, &genesis.to_network(), false)?;
+    let state_file = StateFile::open(path, key.open_payment_key()?, &genesis.to_network(), false)?;
     // A snapshot of a running machine has everything by which a new key could be recognized.
     ensure!(
         !is_production(genesis) || state_file.has_network().await?,

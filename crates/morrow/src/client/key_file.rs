@@ -4,14 +4,20 @@ use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_keys::create_secret_file;
 use morrow_node::read_secret_file;
+use morrow_payments::{ExternalSigner, PaymentKey};
 use morrow_types::{Address, AddressError, Network, TransferId};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+use super::pkcs11::TokenSigner;
+
+const MAX_SEED_FIELD_BYTES: usize = 128;
 
 #[derive(Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 #[serde(deny_unknown_fields)]
@@ -19,12 +25,31 @@ struct KeyFile {
     format_version: u32,
     #[zeroize(skip)]
     public_key: PublicKey,
-    /// The RFC 8032 seed.
-    #[serde(with = "hex")]
-    secret_key: [u8; 32],
+    /// Exactly one of these three is set.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    secret_key: Option<Seed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    master_key: Option<Seed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pkcs11_uri: Option<String>,
     #[zeroize(skip)]
     #[serde(default, skip_serializing_if = "Rotation::is_empty")]
     rotation: Rotation,
+}
+
+/// That of RFC 8032.
+#[derive(Serialize, Deserialize, Zeroize)]
+struct Seed(#[serde(with = "hex")] [u8; 32]);
+
+impl KeyFile {
+    /// Releases up to 0.4.0 refuse version 2, and so cannot pay past a cutover.
+    fn get_required_version(&self) -> u32 {
+        if self.rotation.is_empty() && self.secret_key.is_some() {
+            1
+        } else {
+            2
+        }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -80,43 +105,77 @@ impl Rotation {
     fn is_empty(&self) -> bool {
         self.predecessors.is_empty() && self.successor.is_none()
     }
+}
 
-    /// Releases up to 0.4.0 refuse version 2, and so cannot pay past a cutover.
-    fn get_format_version(&self) -> u32 {
-        if self.is_empty() { 1 } else { 2 }
+pub enum Secret {
+    Local(SigningKey),
+    Master(SigningKey),
+    Token { uri: String, public_key: PublicKey },
+}
+
+impl Secret {
+    pub fn from_token(uri: &str) -> Result<Self> {
+        Ok(Self::Token {
+            public_key: TokenSigner::open(uri)?.get_public_key(),
+            uri: uri.to_owned(),
+        })
     }
 }
 
 /// The contents of the key file at `path`.
 pub struct AccountKey {
     pub path: PathBuf,
-    pub signing_key: SigningKey,
+    pub secret: Secret,
     pub rotation: Rotation,
 }
 
 impl AccountKey {
-    pub fn new(path: PathBuf, signing_key: SigningKey) -> Self {
+    pub fn new(path: PathBuf, secret: Secret) -> Self {
         Self {
             path,
-            signing_key,
+            secret,
             rotation: Rotation::default(),
         }
     }
 
     pub fn read_file(path: &Path) -> Result<Self> {
-        let (signing_key, rotation) =
-            parse_key_file(&read_secret_file(path)?).with_context(|| {
-                format!("{} is not a key file from `morrow keygen`", path.display())
-            })?;
+        let (secret, rotation) = parse_key_file(&read_secret_file(path)?).with_context(|| {
+            format!("{} is not a key file from `morrow keygen`", path.display())
+        })?;
         Ok(Self {
             path: path.into(),
-            signing_key,
+            secret,
             rotation,
         })
     }
 
     pub fn get_public_key(&self) -> PublicKey {
-        self.signing_key.public_key()
+        match &self.secret {
+            Secret::Local(key) | Secret::Master(key) => key.public_key(),
+            Secret::Token { public_key, .. } => *public_key,
+        }
+    }
+
+    pub fn is_master(&self) -> bool {
+        matches!(self.secret, Secret::Master(_))
+    }
+
+    /// Logs in to the key's token, if any.
+    pub fn open_payment_key(&self) -> Result<PaymentKey> {
+        Ok(match &self.secret {
+            Secret::Local(key) => PaymentKey::Local(key.clone()),
+            Secret::Master(key) => PaymentKey::Master(key.clone()),
+            Secret::Token { uri, public_key } => {
+                let signer = TokenSigner::open(uri)
+                    .with_context(|| format!("cannot use the token of {}", self.path.display()))?;
+                ensure!(
+                    signer.get_public_key() == *public_key,
+                    "the token has the key {}, expected {public_key}",
+                    signer.get_public_key()
+                );
+                PaymentKey::External(Arc::new(signer))
+            }
+        })
     }
 
     /// Creates a file that only its owner can read. Fails if it exists.
@@ -143,15 +202,22 @@ impl AccountKey {
 
     fn encode_file(&self) -> Result<Zeroizing<Vec<u8>>> {
         let mut file = KeyFile {
-            format_version: self.rotation.get_format_version(),
+            format_version: 0,
             public_key: self.get_public_key(),
-            secret_key: [0; 32],
+            secret_key: None,
+            master_key: None,
+            pkcs11_uri: None,
             rotation: self.rotation.clone(),
         };
         // The buffer must never be reallocated with the secret in it.
-        let length = serde_json::to_vec_pretty(&file)?.len() + 1;
+        let length = serde_json::to_vec_pretty(&file)?.len() + MAX_SEED_FIELD_BYTES;
         let mut bytes = Zeroizing::new(Vec::with_capacity(length));
-        file.secret_key = self.signing_key.to_seed();
+        match &self.secret {
+            Secret::Local(key) => file.secret_key = Some(Seed(key.to_seed())),
+            Secret::Master(key) => file.master_key = Some(Seed(key.to_seed())),
+            Secret::Token { uri, .. } => file.pkcs11_uri = Some(uri.clone()),
+        }
+        file.format_version = file.get_required_version();
         serde_json::to_writer_pretty(&mut *bytes, &file)?;
         bytes.push(b'\n');
         Ok(bytes)
@@ -160,7 +226,10 @@ impl AccountKey {
 
 /// Reads a key that signs something other than payments.
 pub fn read_key_file(path: &Path) -> Result<SigningKey> {
-    Ok(AccountKey::read_file(path)?.signing_key)
+    match AccountKey::read_file(path)?.secret {
+        Secret::Local(key) => Ok(key),
+        _ => bail!("{} is a key only for payments", path.display()),
+    }
 }
 
 /// Parses a flag's public key, also in the form that `morrow keygen` prints.
@@ -168,7 +237,7 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, AddressError> {
     text.parse().map(|Address(key)| key)
 }
 
-fn parse_key_file(bytes: &[u8]) -> Result<(SigningKey, Rotation)> {
+fn parse_key_file(bytes: &[u8]) -> Result<(Secret, Rotation)> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     // The parser's own message can quote the secret.
     let file: KeyFile = serde_json::from_slice(bytes).map_err(|error| {
@@ -178,15 +247,26 @@ fn parse_key_file(bytes: &[u8]) -> Result<(SigningKey, Rotation)> {
             error.column()
         )
     })?;
-    let (version, expected) = (file.format_version, file.rotation.get_format_version());
+    let (version, expected) = (file.format_version, file.get_required_version());
     ensure!(
         version == expected,
         "format_version is {version}, expected {expected}"
     );
-    let key = SigningKey::from_seed(file.secret_key);
-    ensure!(
-        key.public_key() == file.public_key,
-        "public_key does not match secret_key"
-    );
-    Ok((key, file.rotation.clone()))
+    let check_seed = |seed: &Seed| {
+        Some(SigningKey::from_seed(seed.0)).filter(|it| it.public_key() == file.public_key)
+    };
+    let secret = match (&file.secret_key, &file.master_key, &file.pkcs11_uri) {
+        (Some(seed), None, None) => {
+            Secret::Local(check_seed(seed).context("public_key does not match secret_key")?)
+        }
+        (None, Some(seed), None) => {
+            Secret::Master(check_seed(seed).context("public_key does not match master_key")?)
+        }
+        (None, None, Some(uri)) => Secret::Token {
+            uri: uri.clone(),
+            public_key: file.public_key,
+        },
+        _ => bail!("expected exactly one of secret_key, master_key and pkcs11_uri"),
+    };
+    Ok((secret, file.rotation.clone()))
 }

@@ -5,6 +5,7 @@ pub mod archive_file;
 pub mod connection;
 pub mod currency_amount;
 pub mod key_file;
+mod pkcs11;
 pub mod policy;
 pub mod result;
 pub mod rotation;

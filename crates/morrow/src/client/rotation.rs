@@ -91,6 +91,7 @@ fn lock_key_file(key_path: &Path) -> Result<File> {
 
 impl RetiringKey {
     pub async fn schedule_cutover(
+        successor: &AccountKey,
         key_path: &Path,
         state_path: Option<&PathBuf>,
         genesis: &Genesis,
@@ -99,6 +100,10 @@ impl RetiringKey {
         let lock = lock_key_file(key_path)
             .with_context(|| format!("cannot update {}", key_path.display()))?;
         let key = AccountKey::read_file(key_path)?;
+        ensure!(
+            key.is_master() == successor.is_master(),
+            "a master key and a single key cannot replace each other, because only one has accounts"
+        );
         // The key may have signed ids until now, and its own predecessors may until their cutovers.
         let cutovers = key.rotation.predecessors.iter().map(|link| link.cutover_ms);
         let earliest = earliest.max(Timestamp(cutovers.fold(get_unix_ms(), u64::max)));
@@ -106,7 +111,14 @@ impl RetiringKey {
             .cloned()
             .unwrap_or_else(|| get_state_path(key_path));
         // The successor will need each of them.
-        if open_predecessors(&key, genesis).await?.len() == MAX_PREDECESSOR_COUNT {
+        let predecessors = open_predecessors(&key, genesis).await?;
+        let mut senders = (predecessors.iter().map(|it| it.state_file.get_sender()))
+            .chain([key.get_public_key()]);
+        ensure!(
+            senders.all(|it| it != successor.get_public_key()),
+            "a key cannot replace itself"
+        );
+        if predecessors.len() == MAX_PREDECESSOR_COUNT {
             bail!(
                 "{} already has {MAX_PREDECESSOR_COUNT} predecessors",
                 key_path.display()

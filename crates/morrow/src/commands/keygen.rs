@@ -10,7 +10,7 @@ use morrow_types::{Address, Genesis};
 use serde_json::json;
 
 use crate::client::account::get_state_path;
-use crate::client::key_file::AccountKey;
+use crate::client::key_file::{AccountKey, Secret};
 use crate::client::rotation::RetiringKey;
 use crate::client::run_async;
 use crate::output::{UsageError, print_json, print_line};
@@ -34,6 +34,13 @@ pub struct Arguments {
     /// `morrow reconcile --adopt-state` before the key's first use
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// Create a master key, which derives an account from each name
+    #[arg(long)]
+    accounts: bool,
+    /// Name an existing Ed25519 key in a token instead, as in
+    /// pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY&pin-source=FILE
+    #[arg(long, value_name = "URI", conflicts_with = "accounts")]
+    pkcs11: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -73,7 +80,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         result
     })?;
     let address = Address(key.get_public_key());
-    let mut result = json!({ "public_key": address.0, "address": address.to_string() });
+    let mut result = json!({ "public_key": address.0 });
+    // Nothing can be paid from the address of a master key itself.
+    if !key.is_master() {
+        result["address"] = address.to_string().into();
+    }
     if let Some(cutover_ms) = key
         .rotation
         .predecessors
@@ -89,6 +100,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     if arguments.json {
         print_json(&result)
+    } else if key.is_master() {
+        print_line("`morrow address` prints the address of each account")
     } else {
         print_line(address)
     }
@@ -138,12 +151,18 @@ impl Arguments {
         genesis: Option<&Genesis>,
         retiring_keys: &mut Vec<RetiringKey>,
     ) -> Result<AccountKey> {
-        let mut key = AccountKey::new(self.output.clone(), SigningKey::from_seed(rand::random()));
+        let secret = match &self.pkcs11 {
+            Some(uri) => Secret::from_token(uri)?,
+            None if self.accounts => Secret::Master(SigningKey::from_seed(rand::random())),
+            None => Secret::Local(SigningKey::from_seed(rand::random())),
+        };
+        let mut key = AccountKey::new(self.output.clone(), secret);
         if let Some((genesis, earliest)) = genesis.zip(self.cutover) {
             for (index, path) in self.predecessor.iter().enumerate() {
                 let state_path = self.predecessor_state.get(index);
                 retiring_keys.push(
-                    RetiringKey::schedule_cutover(path, state_path, genesis, earliest).await?,
+                    RetiringKey::schedule_cutover(&key, path, state_path, genesis, earliest)
+                        .await?,
                 );
                 key.rotation
                     .predecessors
@@ -156,7 +175,12 @@ impl Arguments {
         StateFile::create(&state_path, &key.get_public_key())
             .inspect_err(|_| drop(std::fs::remove_file(&self.output)))?;
         if let Some(genesis) = genesis {
-            StateFile::open(&state_path, &key.signing_key, &genesis.to_network(), true)?;
+            StateFile::open(
+                &state_path,
+                key.open_payment_key()?,
+                &genesis.to_network(),
+                true,
+            )?;
         }
         Ok(key)
     }

@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+pub mod address;
 pub mod archive;
 #[cfg(feature = "simulation")]
 pub mod attack;

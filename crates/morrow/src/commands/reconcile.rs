@@ -9,7 +9,8 @@ use futures::future::join_all;
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::Digest;
 use morrow_payments::{
-    LogImport, LogSpan, LostPayment, Payer, PayerConfig, Reference, StateFile, Timestamp,
+    AccountName, LogImport, LogSpan, LostPayment, Payer, PayerConfig, Reference, StateFile,
+    Timestamp,
 };
 use morrow_types::{Height, LogVerifier, TransferId};
 use serde_json::json;
@@ -63,6 +64,9 @@ pub struct Arguments {
     /// Forget an attempt with an unknown result. You confirm that its id was not and will not be ordered
     #[arg(long, value_name = "REFERENCE", group = "offline", help_heading = OFFLINE_HEADING)]
     assume_unpaid: Vec<Reference>,
+    /// The account of each --assume-unpaid, for a master key
+    #[arg(long = "account", value_name = "NAME", requires = "assume_unpaid", help_heading = OFFLINE_HEADING)]
+    account_name: Option<AccountName>,
     /// Name a payment of release 0.2.0 that the file lacked. You confirm that it had this spelling
     #[arg(long, value_name = "REFERENCE", group = "offline", help_heading = OFFLINE_HEADING)]
     assume_paid: Vec<Reference>,
@@ -143,9 +147,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
         }
         // Concurrent calls share a commit, and an interrupted file can leave 81,920 attempts.
-        let removals = assume_unpaid
-            .iter()
-            .map(|reference| state_file.forget_attempt(reference.clone()));
+        let removals = assume_unpaid.iter().map(|reference| {
+            state_file.forget_attempt(
+                reference
+                    .clone()
+                    .with_account(arguments.account_name.as_ref()),
+            )
+        });
         let confirmations = assume_paid
             .iter()
             .map(|reference| state_file.confirm_spelling(reference.clone()));
@@ -248,7 +256,10 @@ async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> 
     }
     let files = Vec::from_iter(files.iter().map(Timestamp::to_string));
     if is_json {
-        let unknown: Vec<&str> = unknown.iter().map(Reference::as_str).collect();
+        let unknown = Vec::from_iter(unknown.iter().map(|it| match it.get_account() {
+            Some(account) => json!({ "account": account, "reference": it.as_str() }),
+            None => json!(it.as_str()),
+        }));
         return print_json(&json!({
             "paid_count": paid_count,
             "unknown_references": unknown,

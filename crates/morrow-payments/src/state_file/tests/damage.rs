@@ -33,7 +33,7 @@ impl History {
             ..template.clone()
         };
         let mut history = Self {
-            account: Account::new(&fixture.key, &fixture.network).into(),
+            account: Account::new(&fixture.key, &fixture.network).unwrap().into(),
             orders: (0..3 * ROUND_SIZE).map(create_order).collect(),
             fixture,
             versions: Vec::new(),

@@ -11,7 +11,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use morrow_crypto::{Bls, Digest, ThresholdSignature};
+use morrow_crypto::{Bls, Digest, SigningKey, ThresholdSignature};
 use morrow_types::{CertifiedHeader, Genesis, Height, Parameters, Transfer};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -75,7 +75,7 @@ impl Fixture {
     }
 
     fn run_transaction<T>(&self, job: impl FnOnce(&mut Engine) -> T) -> T {
-        let account = Arc::new(Account::new(&self.key, &self.network));
+        let account = Arc::new(Account::new(&self.key, &self.network).unwrap());
         let mut file = Database::open(&self.path, &account, true).unwrap();
         file.run_transaction(|engine| Ok(job(engine))).unwrap()
     }
@@ -412,7 +412,7 @@ async fn format_3_keeps_its_payments_attempts_and_receipts() {
 #[test]
 fn next_run_removes_only_its_own_files_of_a_killed_conversion() {
     let fixture = Fixture::load(3);
-    let account = Arc::new(Account::new(&fixture.key, &fixture.network));
+    let account = Arc::new(Account::new(&fixture.key, &fixture.network).unwrap());
     let other_path = fixture.path.with_added_extension("copy");
     let list_paths = || {
         let entries = fs::read_dir(fixture.directory.path()).unwrap();

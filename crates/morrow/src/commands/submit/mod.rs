@@ -101,7 +101,7 @@ impl Arguments {
                 .context("--reference is required")?;
             let order = Order {
                 is_repeat_allowed: self.allow_repeat.contains(&reference),
-                reference,
+reference: reference.with_account(transfer.account.as_ref()),
                 payment,
                 origin: Origin::Program,
             };

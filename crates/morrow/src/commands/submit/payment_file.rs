@@ -23,7 +23,7 @@ const ROWS_PER_CHUNK: usize = 4096;
 #[group(conflicts_with = "TransferArguments")]
 pub struct FileArguments {
     /// A CSV file with the header reference,receiver,amount,currency and optionally memo. A column
-    /// decimal_amount, in whole units, can replace amount
+    /// decimal_amount, in whole units, can replace amount. A master key needs the column account
     #[arg(long, value_name = "FILE", group = "identity", requires = "created")]
     pub file: Option<PathBuf>,
     /// When the file was first made, such as 2027-01-08T09:30:00Z. Pass the same time to every rerun,
@@ -109,18 +109,20 @@ impl FileArguments {
         let (mut orders, mut totals) = (Vec::new(), ControlTotals::default());
         let mut references = HashSet::new();
         let required = ["reference", "receiver", "amount|decimal_amount", "currency"];
-        read_table(path, &required, &["memo"], |row| {
+        read_table(path, &required, &["memo", "account"], |row| {
             ensure!(
                 totals.row_count < MAX_ROW_COUNT,
                 "the file has more than {MAX_ROW_COUNT} rows"
             );
             self.check_row_end(&row)?;
+            let has_account = !row.get_text("account").is_empty();
+            let account = has_account.then(|| row.parse("account")).transpose()?;
             let reference = parse_new_reference(&row, &mut references)?;
             let payment = parse_payment(&row)?;
             totals.add_payment(&payment);
             orders.push(Order {
                 is_repeat_allowed: allowed_repeats.contains(&reference),
-                reference,
+                reference: reference.with_account(account.as_ref()),
                 origin: Origin::File { created },
                 payment,
             });
@@ -161,8 +163,10 @@ fn parse_new_reference(row: &Row, references: &mut HashSet<[u8; 16]>) -> Result<
         cell == reference.as_str(),
         "reference {cell:?} starts or ends with white space, so it may or may not be {reference}; remove the white space here, as earlier releases did, and in every request for this payment"
     );
+    let account = row.get_text("account").trim().as_bytes();
+    let digest = hash_parts(&[account, &[0], normalized.as_bytes()]);
     ensure!(
-        references.insert(hash_parts(&[normalized.as_bytes()]).0.as_chunks().0[0]),
+        references.insert(digest.0.as_chunks().0[0]),
         "reference {reference} appears more than once; letter case, Unicode form, invisible characters and leading zeros do not count"
     );
     Ok(reference)

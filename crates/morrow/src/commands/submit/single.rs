@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, Outcome};
 use morrow_crypto::PublicKey;
 use morrow_payments::{
-    Order, Payer, Payment, PaymentStatus, Reference, Timestamp, parse_decimal_amount,
+    AccountName, Order, Payer, Payment, PaymentKey, PaymentStatus, Reference, Timestamp,
+    parse_decimal_amount,
 };
 use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Memo, Network, Receipt, TransferId};
 use tokio::time::Instant;
@@ -22,6 +23,9 @@ pub struct TransferArguments {
     /// Your name for the payment, such as an invoice number. A key pays each reference once
     #[arg(long, value_name = "TEXT", group = "identity")]
     pub reference: Option<Reference>,
+    /// The paying account of a master key
+    #[arg(long, value_name = "NAME", conflicts_with = "id")]
+    pub account: Option<AccountName>,
     /// Instead of --reference: a version 7 UUID that you store yourself. No state file is used
     #[arg(long, group = "identity")]
     pub id: Option<TransferId>,
@@ -163,13 +167,13 @@ impl TransferArguments {
     ) -> Result<()> {
         let (network, sender) = (client.get_network(), key.get_public_key());
         key.rotation.check_id(network, id).context("this run sent nothing, and `morrow receipt` shows whether an earlier one has paid the id")?;
-        let outcome = client
-            .submit(
-                payment
-                    .to_fields(sender, id)
-                    .sign(network, &key.signing_key)?,
-            )
-            .await;
+        let fields = payment.to_fields(sender, id);
+        let transfer = match key.open_payment_key()? {
+            PaymentKey::Local(key) => fields.sign(network, &key)?,
+            PaymentKey::External(signer) => signer.sign_transfer(network, &fields)?,
+            PaymentKey::Master(_) => bail!("a master key needs --reference instead of --id"),
+        };
+        let outcome = client.submit(transfer).await;
         if let Outcome::Acknowledged(receipt) = &outcome {
             self.write_receipt(network, receipt)?;
         }

@@ -6,6 +6,7 @@ mod conflicts;
 mod credentials;
 mod deadlines;
 mod faults;
+mod keys;
 mod node_lists;
 pub mod property;
 mod readiness;

@@ -1,0 +1,56 @@
+//! The kinds of key that can pay.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use morrow_crypto::{PublicKey, Signature, SigningKey};
+use morrow_types::{Network, Transfer, TransferFields};
+
+/// Only a `Local` key relates the spellings of a reference. The others compare references exactly.
+#[derive(Clone)]
+pub enum PaymentKey {
+    /// The key of one account.
+    Local(SigningKey),
+    /// A key from which an account's key is derived for each name. It pays nothing itself.
+    Master(SigningKey),
+    /// The key of one account, outside this process.
+    External(Arc<dyn ExternalSigner>),
+}
+
+/// Makes the deterministic Ed25519 signatures of RFC 8032.
+pub trait ExternalSigner: Send + Sync {
+    /// Returns the key that verifies them.
+    fn get_public_key(&self) -> PublicKey;
+    /// It can block.
+    fn sign_message(&self, message: &[u8]) -> Result<Signature>;
+    /// Returns threads on which as many signatures can run at once as the signer supports.
+    fn get_thread_pool(&self) -> &rayon::ThreadPool;
+
+    /// Signs `fields`, whose sender must be this key.
+    fn sign_transfer(&self, network: &Network, fields: &TransferFields) -> Result<Transfer> {
+        let mut result = Ok(());
+        let transfer = fields.sign_with(network, |message| {
+            self.sign_message(message).unwrap_or_else(|error| {
+                result = Err(error);
+                Signature([0; 64])
+            })
+        })?;
+        result.map(|()| transfer)
+    }
+}
+
+impl PaymentKey {
+    /// Returns the key that identifies its state file.
+    pub fn get_public_key(&self) -> PublicKey {
+        match self {
+            Self::Local(key) | Self::Master(key) => key.public_key(),
+            Self::External(signer) => signer.get_public_key(),
+        }
+    }
+}
+
+impl From<&SigningKey> for PaymentKey {
+    fn from(key: &SigningKey) -> Self {
+        Self::Local(key.clone())
+    }
+}

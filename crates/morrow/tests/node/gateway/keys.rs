@@ -1,0 +1,145 @@
+//! Derived accounts, and keys in a PKCS#11 token. The latter need SoftHSM.
+
+use morrow_client::get_unix_ms;
+use morrow_payments::Timestamp;
+use morrow_types::Address;
+
+use super::*;
+use crate::client_support::parse_json_lines;
+use crate::payments::{SHORT_LIFETIME, wait_for_time};
+use crate::support::assert_failure;
+
+const SOFTHSM_MODULE: &str = "/usr/lib/softhsm/libsofthsm2.so";
+
+#[test]
+fn each_derived_account_pays_a_reference_once_also_after_a_restore() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let mut keys = (0..).map(|index| {
+        Account::generate_with_flags(&network, &format!("bank-{index}"), "--accounts")
+    });
+    let master = keys
+        .find(|it| (4000..9000).contains(&it.get_remaining_slot_ms(&network)))
+        .unwrap();
+    let (backup, slot_end_ms) = (master.read_state(), master.get_slot_end_ms(&network));
+    let mut gateway = GatewayProcess::start(&network, &master, "");
+    (gateway.client).assert_error(PAYMENT, &format_payment(1), 400, "needs an account");
+    (gateway.client).assert_error(LOOKUP, &format_lookup("r1"), 400, "needs an account");
+    let payments = Vec::from_iter((0..100).map(|index| {
+        let mut payment = create_payment("r1", 1);
+        (payment["account"], payment["memo"]) = (format!("a{index}").into(), Value::Null);
+        payment["receiver"] = json!(master.key);
+        payment
+    }));
+    let batch = json!({ "payments": payments }).to_string();
+    let expected = gateway.client.request_json("POST /v1/batches", &batch).1;
+    let receipt = &expected["results"][7]["receipt"];
+    let address = network.read_output(&format!("address --key {}.key --account a7", master.name));
+    assert_eq!(
+        receipt["transfer"]["sender"],
+        json!(address.trim().parse::<Address>().unwrap().0)
+    );
+    // Another sender's transfer with such an id must not count as a payment.
+    let id = receipt["transfer"]["id"].as_str().unwrap();
+    let command = Account::generate(&network, "other").format_single("r1", 9);
+    network.run_client(&command.replace("--reference r1", &format!("--id {}000000", &id[..30])));
+    wait_for_time(slot_end_ms + 500);
+    for is_restored in [false, true] {
+        gateway.stop(Signal::TERM);
+        if is_restored {
+            master.restore_state(&backup);
+        }
+        gateway = GatewayProcess::start(&network, &master, "");
+        assert!(gateway.client.request_json("POST /v1/batches", &batch).1 == expected);
+        let look_up = |name| {
+            gateway.client.request_json(
+                LOOKUP,
+                &json!({ "account": name, "reference": "r1" }).to_string(),
+            )
+        };
+        assert_eq!((&look_up("a7").1, look_up("A7").0), (receipt, 404));
+    }
+    assert_failure(
+        &network.run_client(&master.format_single("r1", 1)),
+        1,
+        "needs an account",
+    );
+    assert_eq!(
+        network.run_json(&(master.format_single("r1", 1) + " --account a7"))[0]["sequence"],
+        receipt["sequence"]
+    );
+    let rows = "account,reference,receiver,amount,currency\na7,r1,KEY,1,EUR\nb,r1,KEY,2,EUR\n";
+    network.run_json(&master.write_csv(&network, rows));
+    assert_eq!(
+        network.run_json(&master.format_command("reconcile", ""))[0]["paid_count"],
+        101
+    );
+    let transfers = network.read_ordered_transfers();
+    assert_eq!(transfers.iter().filter(|it| it["amount"] != 9).count(), 101);
+}
+
+#[test]
+fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let directory = network.directory.path();
+    network.write_file(
+        "softhsm.conf",
+        format!("directories.tokendir = {}/tokens\n", directory.display()),
+    );
+    network.run_script(
+        "umask 077; mkdir tokens; echo 1234 > pin; echo 4321 > wrong-pin; export SOFTHSM2_CONF=softhsm.conf
+         softhsm2-util --init-token --free --label bank --pin 1234 --so-pin 5678
+         openssl genpkey -algorithm ed25519 -out key.pem
+         softhsm2-util --import key.pem --token bank --label 'main key' --id 01 --pin 1234",
+    );
+    let run = |line: &str| {
+        let mut command = network.create_client_command(&format!("{line} --json"));
+        command
+            .env("SOFTHSM2_CONF", directory.join("softhsm.conf"))
+            .output()
+            .unwrap()
+    };
+    let run_json = |line: &str| {
+        let output = run(line);
+        assert!(output.status.success(), "{output:?}");
+        parse_json_lines(&output.stdout)
+    };
+    let old = Account::generate_before_slot_end(&network, "old");
+    let old_command = old.write_rows(&network, 1..=300);
+    network.run_json(&old.write_rows(&network, 1..=3));
+    let keygen = format!(
+        "keygen --output new.key --pkcs11 pkcs11:token=bank;object=main%20key?module-path={SOFTHSM_MODULE}&pin-source={}/pin",
+        directory.display()
+    );
+    for (text, replacement, expected) in [
+        ("/pin", "/wrong-pin", "refused the PIN"),
+        ("pin-source", "pin-value", "must not hold the PIN"),
+        ("main%20key", "other", "matches 0"),
+        ("token=bank", "token=other", "0 tokens"),
+    ] {
+        assert_failure(&run(&keygen.replace(text, replacement)), 1, expected);
+    }
+    let key = run_json(&format!(
+        "{keygen} --genesis genesis.json --predecessor {}.key --cutover {}",
+        old.name,
+        Timestamp(get_unix_ms())
+    ));
+    let new = Account {
+        name: "new".to_owned(),
+        key: key[0]["public_key"].as_str().unwrap().parse().unwrap(),
+        state_path: directory.join("new.key.state"),
+    };
+    let (backup, command) = (
+        new.read_state(),
+        old_command.replace(&format!("{}.key", old.name), "new.key"),
+    );
+    run_json(&command);
+    wait_for_time(new.get_slot_end_ms(&network));
+    new.restore_state(&backup);
+    assert!(
+        run_json(&command)
+            .iter()
+            .all(|it| it["is_recorded"] == true)
+    );
+    old.assert_paid(&network, 1..=3);
+    new.assert_paid(&network, 4..=300);
+}

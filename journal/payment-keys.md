@@ -1,0 +1,22 @@
+# Derived accounts and keys in a token
+
+A model that tested release 0.4.0 as a large bank found that each of 3 million accounts needed four files and a gateway, and that no key could be in an HSM.
+
+## Recognizing a master key's transfers
+
+A rebuild reads whole blocks, and does not know the accounts' names. All accounts share the master key's slots, which excludes most other transfers, but anybody can copy an id. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Index every transfer with such an id, by sender and tag | A hostile bank could fill the disk, and its transfers would refuse the rows of files. |
+| A list of account names | It is state that the log cannot rebuild. |
+| A code in the id | The id has only 74 free bits, and a copied id has the code too. |
+| **A nonce from the master key and the message** | The signature's first half is a mark that nobody else can make. A test costs one signature, for each unknown sender in a block. |
+
+The message contains the sender, so two accounts never publish signatures with one nonce. The account's name is a part of the stored reference, so the engine has no further case.
+
+## Tokens
+
+A token cannot put a spelling into its nonce, so its tags hash the exact reference. The rule for files still refuses a rewritten row, as an equal payment.
+The tags' secret is the token's signature over a fixed message, as the study proposed. Signing twice detects only random nonces. A token with other deterministic nonces would change every id,
+so the state file also keeps a fingerprint of that secret. A rebuilt file cannot notice this. After a refused PIN no login follows, because a pool's retries would lock the token.
