@@ -4,7 +4,7 @@
 
 use morrow_fuzz::apply_edits;
 use morrow_gateway::{
-    MAX_BATCH_COUNT, Token, parse_batch, parse_block_range, parse_lookup, parse_order,
+    MAX_BATCH_COUNT, Token, parse_batch, parse_block_query, parse_lookup, parse_order,
 };
 use morrow_payments::{Order, Reference, parse_decimal_amount};
 use morrow_types::{Address, MAX_MEMO_BYTES};
@@ -47,7 +47,7 @@ fn check_input(bytes: &[u8]) {
         assert!(!reference.normalize().is_empty());
         assert_eq!(reference.as_str().parse(), Ok(reference));
     }
-    if let Ok(range) = parse_block_range(&text) {
+    if let Ok((range, _)) = parse_block_query(&text) {
         assert!(
             range.from_height.0 >= 1
                 && range.to_height.is_none_or(|last| last >= range.from_height)

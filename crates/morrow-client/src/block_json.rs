@@ -1,5 +1,8 @@
 //! The JSON form of a verified block.
 
+use std::collections::HashSet;
+
+use morrow_crypto::PublicKey;
 use morrow_types::{LogHeader, MAX_JSON_NUMBER, Memo, TransferRef};
 
 use crate::VerifiedBlock;
@@ -8,8 +11,10 @@ const WRITE_BYTES: usize = 128 * 1024;
 
 impl VerifiedBlock {
     /// Passes one line of JSON to `write_part` in parts of about 128 KiB, with no copy of the whole.
+    /// Unless `accounts` is empty, the line has only the transfers from or to one of them.
     pub fn write_json<E>(
         &self,
+        accounts: &HashSet<PublicKey>,
         mut write_part: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let header = self.get_header();
@@ -17,7 +22,6 @@ impl VerifiedBlock {
             height,
             view,
             timestamp_ms,
-            first_sequence,
             previous,
             ..
         } = *header;
@@ -26,8 +30,13 @@ impl VerifiedBlock {
         r#"{{"height":{height},"view":{view},"digest":"{digest}","previous":"{previous}","timestamp_ms":{timestamp_ms},"transfers":["#
     )
     .into_bytes();
-        for (sequence, transfer) in self.iter() {
-            if sequence != first_sequence {
+        let transfers = self.iter().filter(|(_, transfer)| {
+            accounts.is_empty()
+                || accounts.contains(&transfer.get_sender())
+                || accounts.contains(&transfer.get_receiver())
+        });
+        for (index, (sequence, transfer)) in transfers.enumerate() {
+            if index > 0 {
                 buffer.push(b',');
             }
             append_transfer_json(&mut buffer, sequence, transfer);

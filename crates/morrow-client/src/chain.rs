@@ -63,12 +63,20 @@ impl VerifiedBlock {
 
     /// Returns the receipts of the transfers of `sender`, in log order.
     pub fn list_receipts(&self, sender: &PublicKey) -> Vec<Receipt> {
+        self.select_receipts(|_, transfer| transfer.get_sender() == *sender)
+    }
+
+    /// Returns the receipts of the transfers that `predicate` accepts with their sequence numbers.
+    pub fn select_receipts(&self, predicate: impl Fn(u64, TransferRef) -> bool) -> Vec<Receipt> {
+        let first_sequence = self.certified.header.first_sequence;
         let transfers = || self.chunks.iter().flat_map(TransferList::iter);
         let tree = LazyCell::new(|| {
             MerkleTree::new(transfers().map(|it| hash_leaf(it.as_bytes())).collect())
         });
         (transfers().zip(0..))
-            .filter(|(transfer, _)| transfer.get_sender() == *sender)
+            .filter(|&(transfer, position)| {
+                predicate(first_sequence + u64::from(position), transfer)
+            })
             .map(|(transfer, position)| Receipt {
                 certified: self.certified,
                 position,

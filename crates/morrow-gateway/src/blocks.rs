@@ -1,7 +1,9 @@
 //! Serves verified blocks, as a stream of lines of JSON or in pages.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -12,6 +14,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::StreamExt;
 use morrow_client::FollowConfig;
+use morrow_crypto::PublicKey;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
@@ -19,7 +22,7 @@ use tokio_stream::wrappers::ReceiverStream;
 
 use crate::bodies::attach_guard;
 use crate::error::ErrorCode;
-use crate::{ApiError, Server, parse_block_range};
+use crate::{ApiError, Server, parse_block_query};
 
 const MAX_QUEUED_PARTS: usize = 4;
 /// A page ends with the block that reaches this length.
@@ -32,7 +35,7 @@ pub async fn stream_blocks(
     version: Version,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    let config = parse_block_range(&query.unwrap_or_default())?;
+    let (config, accounts) = parse_block_query(&query.unwrap_or_default())?;
     if version < Version::HTTP_11 {
         return Err(ErrorCode::InvalidRequest.with_message(
             "HTTP/1.0 does not mark the end of a stream, so a cut one would look complete. Use /v1/block-pages, or HTTP/1.1, as with `proxy_http_version 1.1` in nginx",
@@ -43,7 +46,7 @@ pub async fn stream_blocks(
     tokio::spawn(async move {
         let _permit = permit;
         let result = tokio::select! {
-            result = send_blocks(&server, config, &sender) => result,
+            result = send_blocks(&server, config, accounts, &sender) => result,
             () = sender.closed() => return,
         };
         // The status code has been sent, so the last line reports the failure.
@@ -66,7 +69,7 @@ pub async fn get_block_page(
     State(server): State<Server>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, ApiError> {
-    let config = parse_block_range(&query.unwrap_or_default())?;
+    let (config, accounts) = parse_block_query(&query.unwrap_or_default())?;
     let (gateway, deadline) = (server.get_gateway(), Instant::now() + PAGE_TIMEOUT);
     let permit = gateway.capacity.streams.acquire_permit(1)?;
     let get_latest_height = || gateway.payer.get_followed_header().map(|it| it.height);
@@ -80,8 +83,12 @@ pub async fn get_block_page(
             .check_token_member(Some(header.view.get_epoch()))
             .await?;
         json.extend((next_height > config.from_height).then_some(b','));
-        let encoder =
-            spawn_blocking(move || block.write_json(|part| json.write_all(part)).map(|()| json));
+        let accounts = accounts.clone();
+        let encoder = spawn_blocking(move || {
+            block
+                .write_json(&accounts, |part| json.write_all(part))
+                .map(|()| json)
+        });
         json =
             (encoder.await.context("cannot encode a block")?).context("cannot encode a block")?;
         next_height = header.height.plus(1);
@@ -103,6 +110,7 @@ pub async fn get_block_page(
 async fn send_blocks(
     server: &Server,
     mut config: FollowConfig,
+    accounts: Arc<HashSet<PublicKey>>,
     sender: &mpsc::Sender<Vec<u8>>,
 ) -> Result<(), ApiError> {
     let (mut reloads, shutdown) = (server.0.subscribe(), server.get_gateway().shutdown.clone());
@@ -123,10 +131,12 @@ async fn send_blocks(
         let epoch = block.get_header().view.get_epoch();
         server.get_gateway().check_token_member(Some(epoch)).await?;
         config.from_height = block.get_header().height.plus(1);
-        let sender = sender.clone();
-        spawn_blocking(move || block.write_json(|part| sender.blocking_send(part.to_vec())))
-            .await
-            .context("cannot encode a block")?
-            .context("the hub has closed the stream")?;
+        let (sender, accounts) = (sender.clone(), accounts.clone());
+        spawn_blocking(move || {
+            block.write_json(&accounts, |part| sender.blocking_send(part.to_vec()))
+        })
+        .await
+        .context("cannot encode a block")?
+        .context("the hub has closed the stream")?;
     }
 }

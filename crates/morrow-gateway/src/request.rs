@@ -1,13 +1,11 @@
-//! Parses the queries and bodies of requests.
+//! Parses the bodies of requests.
 
 use std::fmt;
 use std::marker::PhantomData;
-use std::num::NonZeroU64;
 use std::str::FromStr;
 
-use morrow_client::FollowConfig;
 use morrow_payments::{Order, Origin, Payment, Reference, parse_decimal_amount};
-use morrow_types::{Address, Amount, Height, MAX_MEMO_BYTES};
+use morrow_types::{Address, Amount, MAX_MEMO_BYTES};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -42,13 +40,6 @@ struct BatchBody {
     payments: OrderList,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct BlockQuery {
-    from_height: NonZeroU64,
-    to_height: Option<NonZeroU64>,
-}
-
 /// Parses the body of a single payment.
 pub fn parse_order(body: &[u8]) -> Result<Order, ApiError> {
     parse_json::<PaymentBody>(body)?.into_order()
@@ -64,26 +55,10 @@ pub fn parse_batch(body: &[u8]) -> Result<Vec<Order>, ApiError> {
     Ok(parse_json::<BatchBody>(body)?.payments.0)
 }
 
-/// Parses the query string of a block stream.
-pub fn parse_block_range(query: &str) -> Result<FollowConfig, ApiError> {
-    let BlockQuery {
-        from_height,
-        to_height,
-    } = serde_urlencoded::from_str(query).map_err(|error| {
-        InvalidRequest.with_message(format_args!(
-            "expected from_height and optionally to_height, both at least 1: {error}"
-        ))
-    })?;
-    if to_height.is_some_and(|height| height < from_height) {
-        return Err(InvalidRequest.with_message("to_height is below from_height"));
-    }
-    Ok(FollowConfig {
-        to_height: to_height.map(|height| Height(height.get())),
-        ..FollowConfig::new(Height(from_height.get()))
-    })
-}
-
-fn parse_field<T: FromStr<Err: fmt::Display>>(name: &str, text: &str) -> Result<T, ApiError> {
+pub(crate) fn parse_field<T: FromStr<Err: fmt::Display>>(
+    name: &str,
+    text: &str,
+) -> Result<T, ApiError> {
     text.parse()
         .map_err(|error| InvalidRequest.with_message(format_args!("{name} is invalid: {error}")))
 }

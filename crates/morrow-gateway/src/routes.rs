@@ -15,7 +15,7 @@ use crate::bodies::{DrainedBody, TimedBody};
 use crate::connection::ConnectionState;
 use crate::credentials::Access;
 use crate::error::ErrorCode;
-use crate::{ApiError, Gateway, Server, blocks, health, metrics, payments};
+use crate::{ApiError, Gateway, Server, blocks, health, log_search, metrics, payments};
 
 impl FromRef<Server> for Arc<Gateway> {
     fn from_ref(server: &Server) -> Self {
@@ -35,6 +35,8 @@ pub fn create_router(server: Server) -> Router {
         .route_layer(map_request(refuse_query))
         .route("/v1/blocks", get(blocks::stream_blocks))
         .route("/v1/block-pages", get(blocks::get_block_page))
+        .route("/v1/receipts", get(log_search::get_receipt))
+        .route("/v1/heights", get(log_search::get_height))
         .route_layer(map_request_with_state(
             server.clone(),
             refuse_departed_member,

@@ -16,6 +16,7 @@ mod height_bound;
 mod id_clock;
 mod lag_probe;
 mod listing;
+mod log_search;
 mod lookup;
 mod membership;
 mod resolver;
@@ -85,6 +86,10 @@ pub enum ClientError {
     TooFewNodes { node_count: usize, quorum: usize },
     #[error("fewer than f + 1 members confirm the list of the sender's transfers")]
     UnconfirmedListing,
+    #[error("the log has not reached that position by block {0}, the latest that a node has sent")]
+    BeyondLog(Height),
+    #[error("the search needs block {0}, which no listed node provides")]
+    HeaderUnavailable(Height),
     #[error("no validator provides block {height}; the last failure was at {url}: {reason}")]
     BlockUnavailable {
         height: Height,

@@ -264,7 +264,10 @@ fn stream_blocks(arguments: StreamArguments) -> Result<()> {
     }
     let last_height = arguments.to_height.unwrap_or(highest);
     let mut height = Height(arguments.from_height.unwrap_or(lowest.min(last_height)));
-    let (print_block, mut previous_digest) = (create_block_printer(arguments.common.json), None);
+    let (print_block, mut previous_digest) = (
+        create_block_printer(arguments.common.json, Default::default()),
+        None,
+    );
     loop {
         let Some((_, path)) = archives
             .iter()

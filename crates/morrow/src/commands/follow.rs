@@ -1,9 +1,12 @@
 //! `morrow follow`.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use morrow_client::{FollowConfig, Follower, VerifiedBlock};
+use morrow_client::{ClientConfig, FollowConfig, Follower, VerifiedBlock};
+use morrow_crypto::PublicKey;
+use morrow_payments::Timestamp;
 use morrow_types::{Height, LogHeader};
 use tokio::sync::mpsc;
 
@@ -23,6 +26,12 @@ pub struct Arguments {
     /// The first height
     #[arg(long, value_name = "H", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from_height: u64,
+    /// Start with the first block at or after this time, such as 2027-01-08T00:00:00Z
+    #[arg(long, value_name = "TIME", conflicts_with = "from_height")]
+    from_time: Option<Timestamp>,
+    /// Print only the transfers from or to this account. Repeat it for more accounts
+    #[arg(long = "account", value_name = "ADDRESS", requires = "json", value_parser = crate::client::key_file::parse_public_key)]
+    accounts: Vec<PublicKey>,
     /// The last height [default: no end]
     #[arg(long, value_name = "H")]
     to_height: Option<u64>,
@@ -37,7 +46,16 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let from_height = arguments.from_height;
+    let from_height = match arguments.from_time {
+        None => arguments.from_height,
+        Some(time) => run_async(1, async {
+            let client = arguments
+                .connection
+                .connect(ClientConfig::default())
+                .await?;
+            Ok(client.find_header_by_time(time.0).await?.height.0)
+        })?,
+    };
     check_height_range(from_height, arguments.to_height)?;
     let config = FollowConfig {
         from_height: Height(from_height),
@@ -47,7 +65,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let connectors = arguments.connection.nodes.get_connectors()?;
     let (network, verifier) = arguments.connection.load_network()?;
     let mut follower = Follower::new(network, verifier, connectors, config);
-    let print_block = create_block_printer(arguments.json);
+    let print_block = create_block_printer(arguments.json, HashSet::from_iter(arguments.accounts));
     // Receiving, verifying and printing each get a thread. In a spawned task, verifying would
     // share a worker with the connection that wakes it.
     run_async(1, async {
@@ -76,13 +94,18 @@ pub fn check_height_range(from_height: u64, to_height: Option<u64>) -> Result<()
     Ok(())
 }
 
-pub fn create_block_printer(is_json: bool) -> fn(&VerifiedBlock) -> Result<()> {
+pub fn create_block_printer(
+    is_json: bool,
+    accounts: HashSet<PublicKey>,
+) -> impl Fn(&VerifiedBlock) -> Result<()> {
     // This fails harmlessly if standard output is not a pipe.
     let _ = rustix::pipe::fcntl_setpipe_size(std::io::stdout(), PIPE_BYTES);
-    if is_json {
-        print_block_json
-    } else {
-        print_block_summary
+    move |block| {
+        if is_json {
+            block.write_json(&accounts, write_output)
+        } else {
+            print_block_summary(block)
+        }
     }
 }
 
@@ -98,8 +121,4 @@ fn print_block_summary(block: &VerifiedBlock) -> Result<()> {
     print_line(format_args!(
         "height {height}  view {view}  transfers {transfer_count}  digest {digest}"
     ))
-}
-
-fn print_block_json(block: &VerifiedBlock) -> Result<()> {
-    block.write_json(write_output)
 }

@@ -17,11 +17,14 @@ use crate::client::run_async;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The sender's public key
-    #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key)]
-    sender: PublicKey,
+    #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key, required_unless_present = "sequence")]
+    sender: Option<PublicKey>,
     /// The transfer's id
-    #[arg(long)]
-    id: TransferId,
+    #[arg(long, required_unless_present = "sequence")]
+    id: Option<TransferId>,
+    /// The transfer's sequence number, in place of --sender and --id
+    #[arg(long, value_name = "N", conflicts_with_all = ["sender", "id"], value_parser = clap::value_parser!(u64).range(1..))]
+    sequence: Option<u64>,
     /// Write the receipt, for `morrow verify`
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -45,7 +48,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let (network, lookup) = run_async(1, async {
         let client = arguments.connection.connect(config).await?;
-        Ok((*client.get_network(), client.get_receipt(sender, id).await?))
+        let lookup = match (arguments.sequence, sender.zip(id)) {
+            (Some(sequence), _) => Lookup::Found(client.find_receipt_by_sequence(sequence).await?),
+            (_, Some((sender, id))) => client.get_receipt(sender, id).await?,
+            _ => unreachable!("the argument parser requires one of them"),
+        };
+        Ok((*client.get_network(), lookup))
     })?;
     let (status, message) = match lookup {
         Lookup::Found(receipt) => {
@@ -64,6 +72,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ),
         Lookup::Unknown(cause) => ("unknown", format!("the result is unknown: {cause}")),
     };
-    TransferResult::new(status, sender, Some(id)).print(json)?;
+    let sender = sender.expect("only a lookup by id ends without a receipt");
+    TransferResult::new(status, sender, id).print(json)?;
     bail!(message)
 }

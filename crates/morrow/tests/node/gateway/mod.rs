@@ -5,6 +5,7 @@ mod api;
 mod conflicts;
 mod credentials;
 mod faults;
+mod incoming;
 mod node_lists;
 pub mod property;
 mod readiness;
