@@ -3,6 +3,7 @@
 //! A sealed file is the line `morrow-sealed-1 LABEL`, followed by the command's output. The label
 //! selects the wrapping key, so that destroying one such key erases every copy of one secret.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 use std::num::NonZeroU32;
@@ -27,6 +28,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const DIAGNOSTICS_TIMEOUT: Duration = Duration::from_millis(250);
 /// Key files are hexadecimal, and each of their secrets has at least twice this many digits.
 const MIN_REDACTED_DIGITS: usize = 32;
+/// `EX_NOPERM`, with which a sealing command or a later release's check reports a wrong PIN.
+pub(crate) const ACCESS_DENIED_EXIT_CODE: i32 = 77;
+
+/// The commands that have reported a wrong PIN. Further attempts could lock the token.
+static DENIED_COMMANDS: Mutex<BTreeSet<Vec<String>>> = Mutex::new(BTreeSet::new());
 
 /// The `[sealing]` table. Each command is a program with its arguments, and filters standard input
 /// to standard output.
@@ -141,6 +147,11 @@ fn run_filter(
         input.len() <= MAX_SEALED_BYTES,
         "its input is above the limit of {MAX_SEALED_BYTES} bytes"
     );
+    let lock_denied_commands = || DENIED_COMMANDS.lock().expect("no holder panics");
+    ensure!(
+        !lock_denied_commands().contains(command),
+        "access was denied, so this process does not run the command again"
+    );
     let (reader, mut writer) = io::pipe()?;
     writer.write_all(input)?;
     drop(writer);
@@ -179,7 +190,12 @@ fn run_filter(
     let _ = end_receiver.recv_timeout(DIAGNOSTICS_TIMEOUT);
     let error = match result {
         Ok(status) if status.success() => return Ok(output),
-        Ok(status) => anyhow!("{program} ended with {status}"),
+        Ok(status) => {
+            if status.code() == Some(ACCESS_DENIED_EXIT_CODE) {
+                lock_denied_commands().insert(command.to_vec());
+            }
+            anyhow!("{program} ended with {status}")
+        }
         Err(error) => error,
     };
     // The log level can exclude the warnings.
@@ -237,5 +253,23 @@ fn read_until_exit(
             timeout.as_secs()
         );
         std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_wrong_pin_prevents_further_attempts() {
+        for (exit_code, expected_count) in [(1, 3), (ACCESS_DENIED_EXIT_CODE, 1)] {
+            let attempts = tempfile::NamedTempFile::new().unwrap();
+            let script = format!("echo >>'{}'; exit {exit_code}", attempts.path().display());
+            let command = ["sh".to_owned(), "-c".to_owned(), script];
+            for label in ["share-0", "share-0", "share-1"] {
+                assert!(run_filter(&command, label, b"", Duration::from_secs(60)).is_err());
+            }
+            assert_eq!(fs::read(&attempts).unwrap().len(), expected_count);
+        }
     }
 }

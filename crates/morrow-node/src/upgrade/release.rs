@@ -19,8 +19,6 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_OUTPUT_BYTES: u64 = 1 << 20;
 /// How much of the end of a failed check's output is reported.
 const MAX_CAUSE_BYTES: usize = 1000;
-/// `EX_NOPERM`, with which a later release's check reports a wrong PIN.
-const ACCESS_DENIED_EXIT_CODE: i32 = 77;
 
 /// Why the binary of a protocol version cannot take over.
 #[derive(Debug, thiserror::Error)]
@@ -43,7 +41,7 @@ pub enum ReleaseError {
 impl ReleaseError {
     /// Returns whether the check has met a wrong PIN.
     pub(super) fn is_access_denied(&self) -> bool {
-        matches!(self, Self::Refused { status, .. } if status.code() == Some(ACCESS_DENIED_EXIT_CODE))
+        matches!(self, Self::Refused { status, .. } if status.code() == Some(crate::sealing::ACCESS_DENIED_EXIT_CODE))
     }
 
     /// Returns the kind of the error, which discloses no path and no output.
