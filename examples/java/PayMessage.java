@@ -1,4 +1,3 @@
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -8,95 +7,330 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
-import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Currency;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.transform.OutputKeys;
+import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.dom.DOMSource;
+import javax.xml.transform.stream.StreamResult;
 import org.w3c.dom.Document;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
 
 /**
- * Settles a pacs.008 message with one transaction through a Morrow gateway, and prints the receipt.
+ * Settles a pacs.008 or pacs.009 message through Morrow gateways that share one key. It prints each
+ * receipt on a line, and can write a pacs.002 status report. It needs Java 17 and no library.
  *
- * <p>The UETR is the reference, so a resent message pays nothing more and gets the same receipt.
- * Every member can read a memo, so it holds only a digest. It needs Java 17 or newer.
+ * <p>Each UETR is a reference, so a resent message pays nothing more and gets the same receipts.
+ * Every member can read a memo, so it holds only a digest.
  */
 public final class PayMessage {
-    private static final int MAX_ATTEMPT_COUNT = 30;
-    private static final String NAMESPACE_PREFIX = "urn:iso:std:iso:20022:tech:xsd:pacs.008.";
-    /** A resent message can differ in all others, such as its header and its InstrId. */
-    private static final List<String> STABLE_ELEMENTS = List.of("EndToEndId", "UltmtDbtr", "Dbtr",
-            "DbtrAcct", "DbtrAgt", "CdtrAgt", "Cdtr", "CdtrAcct", "UltmtCdtr", "RmtInf");
-
     public static void main(String[] arguments) throws Exception {
-        if (arguments.length != 4 || !arguments[2].matches("\\p{Alnum}{64,65}")) {
-            System.err.println("usage: java PayMessage.java URL TOKEN_FILE RECEIVER XML_FILE");
+        if (arguments.length != 4 && arguments.length != 5) {
+            System.err.println("usage: java PayMessage.java URL[,URL] TOKEN_FILE"
+                    + " RECEIVER|BIC_FILE XML_FILE [REPORT_FILE]");
             System.exit(2);
         }
-        String token = Files.readString(Path.of(arguments[1])).replace("\uFEFF", "").strip();
+        var gateways = new Gateways(arguments[0], Path.of(arguments[1]));
+        var message = Message.readFile(Path.of(arguments[3]), Receivers.createLookup(arguments[2]));
+        List<Result> results = gateways.payAll(message.payments());
+        for (Result result : results) {
+            if (result.status() == Status.ACSC) {
+                System.out.println(result.answer().source());
+            } else {
+                System.err.printf("%s is %s: %s%n",
+                        result.payment().uetr(), result.status(), result.answer().source());
+            }
+        }
+        if (arguments.length == 5) {
+            StatusReport.writeFile(Path.of(arguments[4]), message, results);
+        }
+        boolean isSettled = results.stream().allMatch(result -> result.status() == Status.ACSC);
+        System.exit(isSettled && !System.out.checkError() ? 0 : 1);
+    }
+}
+
+/** The transaction statuses of pacs.002. */
+enum Status {
+    /** Settled, with a receipt. */
+    ACSC,
+    /** Refused by a gateway's limits, and neither paid nor pending at any gateway. */
+    RJCT,
+    /** It may be paid. Never refund it or give it a new UETR. */
+    PDNG
+}
+
+/** {@code amount} is in minor units. */
+record Payment(String uetr, String endToEndId, String receiver, long amount, Currency currency,
+        String memo) {
+    /** None of these fields can hold a character that JSON escapes. */
+    String toJson() {
+        return """
+                {"reference": "%s", "receiver": "%s", "amount": %s, "currency": "%s", "memo": "%s"}"""
+                .formatted(uetr, receiver, amount, currency, memo);
+    }
+}
+
+/** {@code answer} is the receipt of a settled payment, and otherwise an error. */
+record Result(Payment payment, Status status, Json answer) {}
+
+/** Repeats each request, on one gateway after another, until its result is known. */
+final class Gateways {
+    private static final int BATCH_SIZE = 100;
+    private static final int MAX_CONCURRENT_BATCHES = 64;
+    private static final int MAX_ATTEMPT_COUNT = 30;
+    private static final long RETRY_DELAY_MS = 1000;
+    /** A repeat is always safe, so this can be below the gateway's own timeout. */
+    private static final long REQUEST_TIMEOUT_SECONDS = 15;
+    private static final Json UNKNOWN_RESULT = Json.parse("""
+            {"error": "unknown_result", "message": "run the same command again"}""");
+
+    private final HttpClient client = HttpClient.newHttpClient();
+    private final AtomicInteger activeIndex = new AtomicInteger();
+    private final List<URI> urls;
+    private final String token;
+
+    Gateways(String commaSeparatedUrls, Path tokenPath) throws IOException {
+        urls = Arrays.stream(commaSeparatedUrls.split(","))
+                .map(url -> URI.create(url.replaceFirst("/*$", "/"))).toList();
+        token = Files.readString(tokenPath).replace("\uFEFF", "").strip();
         // The exception for an invalid header would quote the token.
         if (!token.matches("\\p{Graph}+")) {
-            throw new IllegalArgumentException(arguments[1] + " is not one line of visible ASCII");
+            throw new IllegalArgumentException(tokenPath + " is not one line of visible ASCII");
         }
-        byte[] message = Files.readAllBytes(Path.of(arguments[3]));
-        Document document = parseMessage(message);
-        checkMessageType(document);
-        UUID uetr = UUID.fromString(getOnlyElement(document, "UETR").getTextContent().strip());
-        Element amount = getOnlyElement(document, "IntrBkSttlmAmt");
-        Currency currency = Currency.getInstance(amount.getAttribute("Ccy"));
-        byte[] digest = hashTransaction(uetr, getOnlyElement(document, "CdtTrfTxInf"));
-        String body = """
-                {"reference": "%s", "receiver": "%s", "amount": %s, "currency": "%s",
-                 "memo": "pacs.008 sha256:%s"}"""
-                .formatted(uetr, arguments[2],
-                        toMinorUnits(amount.getTextContent().strip(), currency),
-                        currency, HexFormat.of().formatHex(digest));
-        URI uri = URI.create(arguments[0].replaceFirst("/*$", "/")).resolve("v1/payments");
-        System.out.println(sendWithRetries(HttpRequest.newBuilder(uri)
-                .header("Authorization", "Bearer " + token)
-                .header("Content-Type", "application/json")
-                .timeout(Duration.ofSeconds(90))
-                .POST(HttpRequest.BodyPublishers.ofString(body))
-                .build()));
     }
 
-    /** Repeats {@code request} while its result is unknown, and returns the receipt. */
-    private static String sendWithRetries(HttpRequest request) throws InterruptedException {
-        HttpClient client = HttpClient.newHttpClient();
-        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            try {
-                var response = client.send(request, HttpResponse.BodyHandlers.ofString());
-                int status = response.statusCode();
-                if (status == 200) {
-                    return response.body();
-                }
-                // The body of a 409 says whether the UETR is paid, and has that receipt.
-                if (status != 408 && status != 429 && status < 500) {
-                    throw new IllegalStateException("status " + status + ": " + response.body());
-                }
-                System.err.println(response.body());
-            } catch (IOException error) {
-                System.err.println(error);
-            }
-            Thread.sleep(1000);
+    /** Returns one result for each payment, in their order. */
+    List<Result> payAll(List<Payment> payments) throws InterruptedException, ExecutionException {
+        var tasks = new ArrayList<Callable<List<Result>>>();
+        for (int start = 0; start < payments.size(); start += BATCH_SIZE) {
+            var batch = payments.subList(start, Math.min(start + BATCH_SIZE, payments.size()));
+            tasks.add(() -> payBatch(batch));
         }
-        throw new IllegalStateException("the result is unknown; run the same command again");
+        var executor = Executors.newFixedThreadPool(MAX_CONCURRENT_BATCHES);
+        try {
+            var results = new ArrayList<Result>();
+            for (var future : executor.invokeAll(tasks)) {
+                results.addAll(future.get());
+            }
+            return results;
+        } finally {
+            executor.shutdown();
+        }
+    }
+
+    private List<Result> payBatch(List<Payment> batch) throws InterruptedException {
+        Map<Payment, Result> results = new HashMap<>();
+        Set<Integer> refusingIndexes = new HashSet<>();
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            int index = activeIndex.get();
+            var open = batch.stream().filter(payment -> !results.containsKey(payment)).toList();
+            try {
+                sendBatch(urls.get(index), open, results);
+            } catch (IOException | IllegalArgumentException error) {
+                System.err.println(urls.get(index) + ": " + error.getMessage());
+                if (error instanceof RefusedRequestException) {
+                    refusingIndexes.add(index);
+                }
+            }
+            if (results.size() == batch.size() || refusingIndexes.size() == urls.size()) {
+                break;
+            }
+            activeIndex.compareAndSet(index, (index + 1) % urls.size());
+            Thread.sleep(RETRY_DELAY_MS);
+        }
+        return batch.stream()
+                .map(it -> results.getOrDefault(it, new Result(it, Status.PDNG, UNKNOWN_RESULT)))
+                .toList();
+    }
+
+    /** Adds each answer to {@code results} that a repeat would not change. */
+    private void sendBatch(URI url, List<Payment> payments, Map<Payment, Result> results)
+            throws IOException, InterruptedException {
+        var response = postJson(url.resolve("v1/batches"), payments.stream().map(Payment::toJson)
+                .collect(Collectors.joining(",", "{\"payments\": [", "]}")));
+        int status = response.statusCode();
+        if (status != 200) {
+            String cause = "status " + status + ": " + response.body();
+            throw status == 408 || status >= 429
+                    ? new IOException(cause) : new RefusedRequestException(cause);
+        }
+        Map<String, Json> answers = new HashMap<>();
+        Json.parse(response.body()).get("results").items()
+                .forEach(answer -> answers.put(answer.get("reference").getText(), answer));
+        for (Payment payment : payments) {
+            classifyAnswer(payment, answers.getOrDefault(payment.uetr(), UNKNOWN_RESULT))
+                    .ifPresent(result -> results.put(payment, result));
+        }
+    }
+
+    private Optional<Result> classifyAnswer(Payment payment, Json answer)
+            throws InterruptedException {
+        if (answer.fields().containsKey("receipt")) {
+            return Optional.of(new Result(payment, Status.ACSC, answer.get("receipt")));
+        }
+        return switch (answer.get("error").getText()) {
+            // Another message has this UETR and may have paid it, so a person must decide.
+            case "conflict" -> Optional.of(new Result(payment, Status.PDNG, answer));
+            case "invalid_request" -> Optional.of(new Result(
+                    payment, isUnknownToAll(payment) ? Status.RJCT : Status.PDNG, answer));
+            default -> Optional.empty();
+        };
+    }
+
+    /** A gateway with other limits may have sent {@code payment} for an earlier request. */
+    private boolean isUnknownToAll(Payment payment) throws InterruptedException {
+        String body = "{\"reference\": \"" + payment.uetr() + "\"}";
+        try {
+            for (URI url : urls) {
+                Json answer = Json.parse(postJson(url.resolve("v1/lookups"), body).body());
+                // A proxy can answer 404 too, so only the gateway's own code counts.
+                if (!answer.get("error").getText().equals("not_found")) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException | IllegalArgumentException error) {
+            System.err.println("cannot look up " + payment.uetr() + ": " + error.getMessage());
+            return false;
+        }
+    }
+
+    private HttpResponse<String> postJson(URI uri, String body)
+            throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(uri)
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(body));
+        // HttpRequest.timeout would not cover the body of the response.
+        var response = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        try {
+            return response.get(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException error) {
+            response.cancel(true);
+            throw new IOException(error);
+        }
+    }
+
+    /** A wrong token or URL, which no repeat corrects. */
+    private static final class RefusedRequestException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        RefusedRequestException(String message) {
+            super(message);
+        }
+    }
+}
+
+/** A message that is checked whole. {@code definition} is a name such as pacs.008.001.08. */
+record Message(String id, String definition, List<Payment> payments) {
+    static final String NAMESPACE_PREFIX = "urn:iso:std:iso:20022:tech:xsd:";
+    /** Direct debits, returns and status reports have a UETR and an amount too. */
+    private static final Map<String, String> TYPES_BY_BODY =
+            Map.of("FIToFICstmrCdtTrf", "pacs.008", "FICdtTrf", "pacs.009");
+    /** A resent message can differ in all others, such as its header and its InstrId. */
+    private static final List<String> STABLE_PATHS = List.of("PmtId/EndToEndId", "UltmtDbtr",
+            "Dbtr", "DbtrAcct", "DbtrAgt", "CdtrAgt", "Cdtr", "CdtrAcct", "UltmtCdtr", "RmtInf",
+            "UndrlygCstmrCdtTrf");
+
+    static Message readFile(Path path, UnaryOperator<String> findReceiver) throws Exception {
+        Element body = findBody(Xml.readFile(path));
+        String type = TYPES_BY_BODY.get(body.getLocalName());
+        String namespace = String.valueOf(body.getNamespaceURI());
+        require(namespace.startsWith(NAMESPACE_PREFIX + type + "."),
+                "the namespace is " + namespace + ", expected " + NAMESPACE_PREFIX + type + ".*");
+        var payments = new ArrayList<Payment>();
+        var uetrs = new HashSet<String>();
+        BigDecimal total = BigDecimal.ZERO;
+        for (Element transaction : Xml.listChildren(body, "CdtTrfTxInf")) {
+            Payment payment = parsePayment(type, transaction, findReceiver);
+            require(uetrs.add(payment.uetr()), "UETR " + payment.uetr() + " occurs twice");
+            payments.add(payment);
+            total = total.add(new BigDecimal(Xml.getText(transaction, "IntrBkSttlmAmt")));
+        }
+        String expectedCount = Xml.getText(body, "GrpHdr/NbOfTxs");
+        require(Long.parseLong(expectedCount) == payments.size(),
+                "NbOfTxs is " + expectedCount + ", but there are " + payments.size() + " CdtTrfTxInf");
+        var expectedTotal = Xml.findText(body, "GrpHdr/TtlIntrBkSttlmAmt").map(BigDecimal::new);
+        require(expectedTotal.orElse(total).compareTo(total) == 0,
+                "TtlIntrBkSttlmAmt differs from the sum " + total);
+        return new Message(Xml.getText(body, "GrpHdr/MsgId"),
+                namespace.substring(NAMESPACE_PREFIX.length()), payments);
+    }
+
+    private static Element findBody(Document document) {
+        var bodies = new ArrayList<Element>();
+        for (String name : TYPES_BY_BODY.keySet()) {
+            var elements = document.getElementsByTagNameNS("*", name);
+            for (int index = 0; elements.item(index) instanceof Element element; index++) {
+                bodies.add(element);
+            }
+        }
+        require(bodies.size() == 1,
+                "expected one FIToFICstmrCdtTrf or FICdtTrf element, found " + bodies.size());
+        return bodies.get(0);
+    }
+
+    private static Payment parsePayment(String type, Element transaction,
+            UnaryOperator<String> findReceiver) throws Exception {
+        String uetr = Xml.getText(transaction, "PmtId/UETR").toLowerCase(Locale.ROOT);
+        // UUID.fromString would pad a truncated UETR, which is then another reference.
+        require(uetr.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"),
+                "UETR " + uetr + " is not a UUID");
+        String amount = Xml.getText(transaction, "IntrBkSttlmAmt");
+        Currency currency = Currency.getInstance(
+                Xml.findElement(transaction, "IntrBkSttlmAmt").orElseThrow().getAttribute("Ccy"));
+        return new Payment(uetr, Xml.getText(transaction, "PmtId/EndToEndId"),
+                findReceiver.apply(findNextAgentBic(transaction)), toMinorUnits(amount, currency),
+                currency, type + " sha256:" + hashTransaction(uetr, transaction));
+    }
+
+    /** Returns the BIC of the next bank in the payment chain, or an empty string if it has none. */
+    private static String findNextAgentBic(Element transaction) {
+        Element body = (Element) transaction.getParentNode();
+        var header = Optional.ofNullable((Element) body.getElementsByTagNameNS("*", "GrpHdr").item(0));
+        return Xml.findElement(transaction, "InstdAgt")
+                .or(() -> header.flatMap(it -> Xml.findElement(it, "InstdAgt")))
+                .or(() -> Xml.findElement(transaction, "IntrmyAgt1"))
+                .or(() -> Xml.findElement(transaction, "CdtrAgt"))
+                .or(() -> Xml.findElement(transaction, "Cdtr"))
+                .flatMap(agent -> Xml.findText(agent, "FinInstnId/BICFI")).orElse("");
     }
 
     /** The UETR is random, so a reader of the memo cannot test guesses at the other fields. */
-    private static byte[] hashTransaction(UUID uetr, Element transaction) throws Exception {
+    private static String hashTransaction(String uetr, Element transaction) throws Exception {
         StringBuilder text = new StringBuilder(uetr + "\n");
-        for (String name : STABLE_ELEMENTS) {
-            if (transaction.getElementsByTagNameNS("*", name).item(0) instanceof Element element) {
-                appendLeaves(text, name, element);
-            }
+        for (String path : STABLE_PATHS) {
+            Xml.findElement(transaction, path)
+                    .ifPresent(element -> appendLeaves(text, element.getLocalName(), element));
         }
         byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
-        return MessageDigest.getInstance("SHA-256").digest(bytes);
+        return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
     }
 
     /** Appends a line such as {@code Cdtr/Nm=Example Seller} for each element without children. */
@@ -113,43 +347,190 @@ public final class PayMessage {
     }
 
     private static long toMinorUnits(String amount, Currency currency) {
+        require(amount.matches("[0-9]{1,18}(\\.[0-9]{0,18})?"), amount + " is not an amount");
         int digitCount = currency.getDefaultFractionDigits();
         BigDecimal value = new BigDecimal(amount).stripTrailingZeros();
-        if (digitCount < 0 || value.scale() > digitCount) {
-            throw new IllegalArgumentException(amount + " is not in minor units of " + currency);
-        }
+        require(digitCount >= 0 && value.scale() <= digitCount,
+                amount + " is not in minor units of " + currency);
         return value.movePointRight(digitCount).longValueExact();
     }
 
-    private static Document parseMessage(byte[] message) throws Exception {
+    static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message + "; this run has sent nothing");
+        }
+    }
+}
+
+/** Maps a BIC to a Morrow address. */
+final class Receivers {
+    private static final String ADDRESS = "\\p{Alnum}{64,65}";
+    private static final Pattern ROW =
+            Pattern.compile("(\\p{Alnum}{8}|\\p{Alnum}{11})\\s*[,;\\s]\\s*(" + ADDRESS + ")");
+
+    /** {@code source} is the address of one bank, or a file whose lines are {@code BIC,ADDRESS}. */
+    static UnaryOperator<String> createLookup(String source) throws IOException {
+        Map<String, String> addresses = new HashMap<>();
+        if (source.matches(ADDRESS)) {
+            return bic -> {
+                addresses.put(normalizeBic(bic), source);
+                Message.require(addresses.size() == 1, "a message to several banks needs a BIC_FILE");
+                return source;
+            };
+        }
+        for (String line : Files.readString(Path.of(source)).replace("\uFEFF", "").split("\\R")) {
+            Matcher row = ROW.matcher(line.strip());
+            if (!line.isBlank() && !line.matches("(?i)bic\\W+address\\s*")) {
+                Message.require(row.matches(), source + ": expected BIC,ADDRESS, found " + line);
+                Message.require(addresses.put(normalizeBic(row.group(1)), row.group(2)) == null,
+                        source + " lists " + row.group(1) + " twice");
+            }
+        }
+        return bic -> {
+            String address = addresses.get(normalizeBic(bic));
+            Message.require(address != null, source + " lacks the BIC \"" + bic + "\"");
+            return address;
+        };
+    }
+
+    /** A BIC without a branch code names the head office, XXX. */
+    private static String normalizeBic(String bic) {
+        return (bic.length() == 8 ? bic + "XXX" : bic).toUpperCase(Locale.ROOT);
+    }
+}
+
+/** Writes pacs.002. */
+final class StatusReport {
+    private static final int MAX_INFORMATION_LENGTH = 105;
+
+    static void writeFile(Path path, Message message, List<Result> results) throws Exception {
+        var document = DocumentBuilderFactory.newDefaultNSInstance().newDocumentBuilder().newDocument();
+        Element root = document.createElementNS(Message.NAMESPACE_PREFIX + "pacs.002.001.10", "Document");
+        document.appendChild(root);
+        Element report = Xml.addElement(root, "FIToFIPmtStsRpt");
+        Element header = Xml.addElement(report, "GrpHdr");
+        Xml.addText(header, "MsgId", UUID.randomUUID().toString().replace("-", ""));
+        Xml.addText(header, "CreDtTm", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString());
+        Element original = Xml.addElement(report, "OrgnlGrpInfAndSts");
+        Xml.addText(original, "OrgnlMsgId", message.id());
+        Xml.addText(original, "OrgnlMsgNmId", message.definition());
+        results.forEach(result -> addResult(Xml.addElement(report, "TxInfAndSts"), result));
+
+        var transformer = TransformerFactory.newDefaultInstance().newTransformer();
+        transformer.setOutputProperty(OutputKeys.INDENT, "yes");
+        // A reader must never see part of a report.
+        Path temporaryPath = Files.createTempFile(path.toAbsolutePath().getParent(), ".", ".tmp");
+        transformer.transform(new DOMSource(document), new StreamResult(temporaryPath.toFile()));
+        Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static void addResult(Element transaction, Result result) {
+        Xml.addText(transaction, "OrgnlEndToEndId", result.payment().endToEndId());
+        Xml.addText(transaction, "OrgnlUETR", result.payment().uetr());
+        Xml.addText(transaction, "TxSts", result.status().name());
+        if (result.status() == Status.ACSC) {
+            Xml.addText(transaction, "ClrSysRef", result.answer().get("sequence").getText());
+            return;
+        }
+        Element reason = Xml.addElement(transaction, "StsRsnInf");
+        Xml.addText(Xml.addElement(reason, "Rsn"), "Prtry", result.answer().get("error").getText());
+        String text = result.answer().get("message").getText();
+        for (int start = 0; start < text.length(); start += MAX_INFORMATION_LENGTH) {
+            int end = Math.min(start + MAX_INFORMATION_LENGTH, text.length());
+            Xml.addText(reason, "AddtlInf", text.substring(start, end));
+        }
+    }
+}
+
+/** A path is the local names of nested elements, separated by slashes. */
+final class Xml {
+    static Document readFile(Path path) throws Exception {
         DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
         // A document type could make the parser read local files.
         factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
-        return factory.newDocumentBuilder().parse(new ByteArrayInputStream(message));
+        return factory.newDocumentBuilder().parse(path.toFile());
     }
 
-    /** Direct debits, returns and status reports have a UETR and an amount too. */
-    private static void checkMessageType(Document document) {
-        Element body = getOnlyElement(document, "FIToFICstmrCdtTrf");
-        String namespace = String.valueOf(body.getNamespaceURI());
-        if (!namespace.startsWith(NAMESPACE_PREFIX)) {
-            throw new IllegalArgumentException(
-                    "the namespace is " + namespace + ", expected " + NAMESPACE_PREFIX + "*");
+    static List<Element> listChildren(Element parent, String name) {
+        var children = new ArrayList<Element>();
+        for (Node node = parent.getFirstChild(); node != null; node = node.getNextSibling()) {
+            if (node instanceof Element child && child.getLocalName().equals(name)) {
+                children.add(child);
+            }
         }
-        Element transaction = getOnlyElement(document, "CdtTrfTxInf");
-        if (transaction.getParentNode() != body
-                || getOnlyElement(document, "IntrBkSttlmAmt").getParentNode() != transaction
-                || getOnlyElement(document, "UETR").getParentNode().getParentNode() != transaction) {
-            throw new IllegalArgumentException("UETR or IntrBkSttlmAmt is outside the credit transfer");
-        }
+        return children;
     }
 
-    private static Element getOnlyElement(Document document, String name) {
-        var elements = document.getElementsByTagNameNS("*", name);
-        if (elements.getLength() != 1) {
-            throw new IllegalArgumentException(
-                    "expected one " + name + " element, found " + elements.getLength());
+    static Optional<Element> findElement(Element parent, String path) {
+        String[] names = path.split("/", 2);
+        List<Element> children = listChildren(parent, names[0]);
+        Message.require(children.size() <= 1, parent.getLocalName() + " has several " + names[0]);
+        Optional<Element> child = children.stream().findFirst();
+        return names.length == 1 ? child : child.flatMap(it -> findElement(it, names[1]));
+    }
+
+    static Optional<String> findText(Element parent, String path) {
+        return findElement(parent, path).map(element -> element.getTextContent().strip());
+    }
+
+    static String getText(Element parent, String path) {
+        Optional<String> text = findText(parent, path);
+        Message.require(text.isPresent(), parent.getLocalName() + " lacks " + path);
+        return text.orElseThrow();
+    }
+
+    static Element addElement(Element parent, String name) {
+        Element child = parent.getOwnerDocument().createElementNS(parent.getNamespaceURI(), name);
+        parent.appendChild(child);
+        return child;
+    }
+
+    static void addText(Element parent, String name, String text) {
+        addElement(parent, name).setTextContent(text);
+    }
+}
+
+/** A JSON value with its source text. The JDK has no parser, so replace this with your library. */
+record Json(String source, Map<String, Json> fields, List<Json> items) {
+    private static final Json NULL = new Json("null", Map.of(), List.of());
+    private static final Pattern TOKEN = Pattern.compile(
+            "\\G[\\s,:]*+(\"(?:[^\"\\\\]++|\\\\.)*+\"|[\\[\\]{}]|[-+.\\w]++)");
+
+    static Json parse(String text) {
+        Matcher tokens = TOKEN.matcher(text);
+        readToken(tokens);
+        return readValue(text, tokens);
+    }
+
+    Json get(String name) {
+        return fields.getOrDefault(name, NULL);
+    }
+
+    /** Returns a number, or a string without its quotes. Escape sequences are not decoded. */
+    String getText() {
+        return source.startsWith("\"") ? source.substring(1, source.length() - 1) : source;
+    }
+
+    /** Reads the value that starts with the current token. */
+    private static Json readValue(String text, Matcher tokens) {
+        int start = tokens.start(1);
+        var fields = new HashMap<String, Json>();
+        var items = new ArrayList<Json>();
+        while (text.charAt(start) == '{' && !readToken(tokens).equals("}")) {
+            String name = readValue(text, tokens).getText();
+            readToken(tokens);
+            fields.put(name, readValue(text, tokens));
         }
-        return (Element) elements.item(0);
+        while (text.charAt(start) == '[' && !readToken(tokens).equals("]")) {
+            items.add(readValue(text, tokens));
+        }
+        return new Json(text.substring(start, tokens.end()), fields, items);
+    }
+
+    private static String readToken(Matcher tokens) {
+        if (!tokens.find()) {
+            throw new IllegalArgumentException("the response is truncated or is not JSON");
+        }
+        return tokens.group(1);
     }
 }

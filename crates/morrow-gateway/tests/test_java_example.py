@@ -1,0 +1,174 @@
+"""Runs examples/java/PayMessage.java through two real gateways."""
+
+import hashlib
+import json
+import re
+import signal
+import subprocess
+import uuid
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+import requests
+from gateway_pair import GatewayPair
+
+from devnet import run_morrow, wait_until
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[3] / "examples/java"
+PACS_008 = (EXAMPLE_DIRECTORY / "pacs.008.xml").read_text()
+PACS_009 = (EXAMPLE_DIRECTORY / "pacs.009.xml").read_text()
+UETR = "3f2b8c1e-5d47-4a09-b6e3-71c9d0a4f582"
+RECEIVER, OTHER_RECEIVER = "ab" * 32, "cd" * 32
+
+
+class Hub:
+    def __init__(self, gateways: GatewayPair, class_directory: Path) -> None:
+        self.gateways = gateways
+        self.class_directory = class_directory
+        self.urls = [f"http://{address}" for address in gateways.addresses]
+        self.report_path = gateways.directory / "report.xml"
+        rows = f"\ufeffBIC,address\r\nbbbbfrp0xxx,{RECEIVER}\r\n\r\nCCCCITM0;{OTHER_RECEIVER}"
+        (gateways.directory / "banks.csv").write_text(rows)
+
+    def pay_message(self, text: str, banks: str = "banks.csv") -> subprocess.CompletedProcess[str]:
+        directory = self.gateways.directory
+        (directory / "message.xml").write_text(text)
+        command = ["java", "-cp", str(self.class_directory), "PayMessage", ",".join(self.urls)]
+        command += ["token", banks, "message.xml", self.report_path.name]
+        return subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
+
+    def read_report(self, name: str) -> list[str | None]:
+        return [it.text for it in ElementTree.parse(self.report_path).findall(f".//{{*}}{name}")]
+
+
+@pytest.fixture(scope="module")
+def class_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory, source = tmp_path_factory.mktemp("classes"), EXAMPLE_DIRECTORY / "PayMessage.java"
+    subprocess.check_call(["javac", "-Xlint:all", "-Werror", "-d", directory, source])
+    return directory
+
+
+@pytest.fixture
+def hub(gateways: GatewayPair, class_directory: Path) -> Hub:
+    for index in range(2):
+        gateways.start_gateway(index, "--max-amount=EUR=10000.00")
+    return Hub(gateways, class_directory)
+
+
+def create_message(amounts: Iterable[int]) -> str:
+    """Returns a pacs.008 with one new transaction for each amount, in euros."""
+    head, transaction, tail = re.split("(?s)(<CdtTrfTxInf>.*</CdtTrfTxInf>)", PACS_008)
+    transactions = [
+        transaction.replace("1250.75", str(amount)).replace(UETR, str(uuid.uuid4()))
+        for amount in amounts
+    ]
+    head = head.replace("<NbOfTxs>1", f"<NbOfTxs>{len(transactions)}")
+    return head + "".join(transactions) + tail
+
+
+def test_message_is_paid_once_with_its_digest(hub: Hub) -> None:
+    first = hub.pay_message(PACS_008, RECEIVER)
+    assert first.returncode == 0, first.stderr
+    assert hub.read_report("OrgnlUETR") + hub.read_report("TxSts") == [UETR, "ACSC"]
+    for old, new in [
+        ("EXAMPLE-0001", "EXAMPLE-0002"),
+        ("01-08T", "01-09T"),
+        ("><", ">\r\n<"),
+        (UETR, UETR.upper()),
+    ]:
+        assert old in PACS_008
+        assert hub.pay_message(PACS_008.replace(old, new)).stdout == first.stdout
+    path = hub.gateways.directory / "receipt.json"
+    path.write_text(first.stdout)
+    genesis_path = hub.gateways.devnet.directory / "genesis.json"
+    paid = json.loads(run_morrow("verify", path, "--genesis", genesis_path, "--json"))
+    stable_fields = (
+        f"{UETR}\nEndToEndId=invoice-17\nDbtr/Nm=Example Buyer\n"
+        "DbtrAgt/FinInstnId/BICFI=AAAADEF0\nCdtrAgt/FinInstnId/BICFI=BBBBFRP0\n"
+        "Cdtr/Nm=Example Seller\n"
+    )
+    memo = f"pacs.008 sha256:{hashlib.sha256(stable_fields.encode()).hexdigest()}"
+    assert (paid["receiver"], paid["amount"], paid["currency"]) == (RECEIVER, 125075, "EUR")
+    assert bytes.fromhex(paid["memo"]).decode() == memo
+
+    conflict = hub.pay_message(PACS_008.replace("Example Seller", "Other Seller"))
+    assert conflict.returncode == 1
+    assert hub.read_report("TxSts") + hub.read_report("Prtry") == ["PDNG", "conflict"]
+    assert json.loads(first.stdout)["certificate"] in conflict.stderr
+    assert len(hub.gateways.read_transfers()) == 1
+
+
+def test_receiver_is_the_next_agent_of_either_message_type(hub: Hub) -> None:
+    assert hub.pay_message(PACS_009.replace("funding-4", "a&lt;b")).returncode == 0
+    assert hub.read_report("OrgnlMsgNmId") == ["pacs.009.001.08"]
+    assert hub.read_report("OrgnlEndToEndId") == ["a<b"]
+    agent = "<InstdAgt><FinInstnId><BICFI>CCCCITM0XXX</BICFI></FinInstnId></InstdAgt><Dbtr>"
+    message = create_message([1, 2]).replace("<Dbtr>", agent, 1)
+    assert "several banks" in hub.pay_message(message, RECEIVER).stderr
+    assert hub.pay_message(message).returncode == 0
+    receivers = {it["amount"]: it["receiver"] for it in hub.gateways.read_transfers()}
+    assert receivers == {500_000: OTHER_RECEIVER, 100: OTHER_RECEIVER, 200: RECEIVER}
+
+
+def test_invalid_message_pays_none_of_its_transactions(hub: Hub) -> None:
+    message = create_message([1, 777])
+    first_uetr, second_uetr = re.findall("<UETR>(.*)<", message)
+    total = '<TtlIntrBkSttlmAmt Ccy="EUR">1</TtlIntrBkSttlmAmt><SttlmInf>'
+    for old, new, expected in [
+        ("pacs.008", "pacs.003", "pacs.008"),
+        ("FIToFICstmrCdtTrf", "FIToFICstmrDrctDbt", "FIToFICstmrCdtTrf"),
+        ("CdtTrfTxInf", "DrctDbtTxInf", "CdtTrfTxInf"),
+        ("<SttlmInf>", total, "differs from the sum 778"),
+        (">777<", ">7.777<", "not in minor units"),
+        (">777<", ">-777<", "not an amount"),
+        (second_uetr, first_uetr, "occurs twice"),
+        (second_uetr, second_uetr[:-1], "not a UUID"),
+        ("BBBBFRP0", "DDDDFRP0", "lacks the BIC"),
+    ]:
+        result = hub.pay_message(message.replace(old, new))
+        assert result.returncode == 1
+        assert expected in result.stderr
+    assert not hub.report_path.exists()
+    assert hub.gateways.read_transfers() == []
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_failover_with_transfers_in_flight_pays_each_once(hub: Hub, fault: signal.Signals) -> None:
+    def has_pending_transfers() -> bool:
+        ports = (hub.gateways.devnet.base_port + 3 * index + 2 for index in range(4))
+        pages = (requests.get(f"http://127.0.0.1:{it}/metrics", timeout=60).text for it in ports)
+        return any(re.search("\nmorrow_pending_transfers [1-9]", page) for page in pages)
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(hub.pay_message, create_message(range(1, 10_001)))
+        wait_until("the first gateway has sent transfers", has_pending_transfers)
+        hub.gateways.processes[0].send_signal(fault)
+        result = future.result()
+    assert result.returncode == 0, result.stderr
+    assert hub.urls[0] in result.stderr
+    transfers = sorted(hub.gateways.read_transfers(), key=lambda it: it["amount"])
+    assert [it["amount"] for it in transfers] == list(range(100, 1_000_001, 100))
+    assert hub.read_report("ClrSysRef") == [str(it["sequence"]) for it in transfers]
+
+
+def test_refusal_is_a_rejection_only_if_every_gateway_lacks_the_payment(hub: Hub) -> None:
+    message = create_message([1, 10_001])
+    assert hub.pay_message(message).returncode == 1
+    assert hub.read_report("TxSts") == ["ACSC", "RJCT"]
+    hub.gateways.kill_gateway(1)
+    assert hub.pay_message(message).returncode == 1
+    assert hub.read_report("TxSts") == ["ACSC", "PDNG"]
+
+
+def test_url_keeps_its_path_and_a_wrong_one_rejects_nothing(hub: Hub) -> None:
+    url = hub.urls[0]
+    for suffix in ("/bank", "/bank/"):
+        hub.urls = [url + suffix]
+        assert "unknown_path" in hub.pay_message(PACS_008).stderr
+        assert hub.read_report("TxSts") == ["PDNG"]
+    command = ["java", "PayMessage.java", url + "/", str(hub.gateways.token_path), RECEIVER]
+    receipt = subprocess.check_output([*command, "pacs.008.xml"], cwd=EXAMPLE_DIRECTORY)
+    assert json.loads(receipt)["transfer"]["amount"] == 125075
