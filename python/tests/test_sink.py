@@ -1,7 +1,9 @@
 """`morrow sink postgres`, with a real server."""
 
 import json
+import os
 import random
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -197,3 +199,52 @@ def test_tls_verifies_the_server(devnet: Devnet, postgres: Postgres) -> None:
     postgres.start_server("-c ssl=on")
     assert "certificate" in run_sink(devnet.directory, postgres.url, 1, other, "--timeout=0")
     assert run_sink(devnet.directory, postgres.url, 1, trusted) == ""
+
+
+def test_database_that_cannot_store_every_character_is_refused(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    postgres.run_query("CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
+    url = postgres.url.removesuffix("postgres") + "latin"
+    assert "expected UTF8" in run_sink(devnet.directory, url, 1)
+
+
+def test_sink_that_is_paused_in_a_transaction_does_not_block_another(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    with start_process(create_command(devnet.directory, postgres.url)) as paused:
+
+        def pause_with_lock() -> bool:
+            paused.send_signal(signal.SIGCONT)
+            time.sleep(random.uniform(0, 0.01))
+            paused.send_signal(signal.SIGSTOP)
+            query = "SELECT 1 FROM pg_stat_activity WHERE backend_xid IS NOT NULL"
+            return bool(postgres.run_query(f"{query} AND wait_event = 'ClientRead'"))
+
+        wait_until("the paused sink holds the cursor", pause_with_lock)
+        assert run_sink(devnet.directory, postgres.url, submit_transfers(devnet, [1, 2])) == ""
+        paused.send_signal(signal.SIGCONT)
+        wait_for_progress(postgres)
+    assert check_rows(devnet, postgres) == 2
+
+
+def test_unresponsive_database_connection_ends_at_the_timeout(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    with start_process([*create_command(devnet.directory, postgres.url), "--timeout=5"]) as sink:
+        wait_for_progress(postgres)
+        [[process_id]] = postgres.run_query(
+            "SELECT pid FROM pg_stat_activity WHERE client_port > 0 AND pid != pg_backend_pid()"
+        )
+        os.kill(int(process_id), signal.SIGSTOP)
+        try:
+            height = submit_transfers(devnet, [1])
+            # A stopped backend that holds the cursor cannot release it, so the sink must then fail.
+            wait_until(
+                "the sink reconnects or fails",
+                lambda: sink.poll() == 1 or postgres.get_height() >= height,
+            )
+        finally:
+            os.kill(int(process_id), signal.SIGCONT)

@@ -12,8 +12,30 @@ const FORMAT_VERSION: i32 = 1;
 /// The advisory lock that serializes the creation of the tables.
 const SCHEMA_LOCK: i64 = i64::from_be_bytes(*b"\0\0morrow");
 
+/// Ends the session of another sink that has been silent for 30 s while it holds the cursor, as when it
+/// is paused. PostgreSQL's own timeouts do not interrupt a `COPY` that waits for its client.
+pub async fn terminate_stalled_sinks(transaction: &Transaction<'_>) -> Result<()> {
+    let statement =
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_locks USING (pid)
+        WHERE relation = 'sink_cursor'::regclass AND mode = 'RowShareLock'
+        AND (datname, usename) = (current_database(), session_user)
+        AND application_name = current_setting('application_name')
+        AND wait_event = 'ClientRead' AND query_start < now() - interval '30 s'";
+    if transaction.execute(statement, &[]).await? > 0 {
+        tracing::warn!("ended the session of a stalled sink that held the cursor");
+    }
+    Ok(())
+}
+
 /// Creates the tables, unless the cursor's exists. Another table of the same name is an error.
 pub async fn create_tables(transaction: &Transaction<'_>, verifier: &LogVerifier) -> Result<()> {
+    // Any member could otherwise stop the sink with one character in an end-to-end id.
+    let row = transaction.query_one("SHOW server_encoding", &[]).await?;
+    let encoding: &str = row.try_get(0)?;
+    ensure!(
+        matches!(encoding, "UTF8" | "SQL_ASCII"),
+        "the database has the encoding {encoding}, expected UTF8"
+    );
     transaction
         .execute("SELECT pg_advisory_xact_lock($1)", &[&SCHEMA_LOCK])
         .await?;
@@ -46,6 +68,9 @@ impl Cursor {
     /// Locks and reads the cursor, and gives `verifier` the stored group keys. If `verifier` has a
     /// later generation, this withdraws the rows that the generation has abandoned.
     pub async fn lock(transaction: &Transaction<'_>, verifier: &LogVerifier) -> Result<Self> {
+        transaction
+            .batch_execute("SET LOCAL lock_timeout = '10 s'")
+            .await?;
         let row = (transaction
             .query_opt("SELECT * FROM sink_cursor FOR UPDATE", &[])
             .await?)

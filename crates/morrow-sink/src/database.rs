@@ -48,6 +48,9 @@ impl DatabaseConfig {
             );
             config.ssl_mode(SslMode::Disable);
         }
+        if config.get_application_name().is_none() {
+            config.application_name("morrow sink");
+        }
         config
             .tcp_user_timeout(NETWORK_TIMEOUT)
             .keepalives_idle(NETWORK_TIMEOUT / 3);
@@ -84,7 +87,7 @@ fn is_local(config: &Config) -> bool {
         && config.get_hostaddrs().iter().all(IpAddr::is_loopback)
 }
 
-/// Returns whether `error` is one that a restart or a failover of the server causes.
+/// Returns whether `error` is one that a stalled sink, or a restart or failover of the server, causes.
 pub(crate) fn is_outage(error: &anyhow::Error) -> bool {
     let Some(error) = error.downcast_ref::<tokio_postgres::Error>() else {
         return error.is::<tokio::time::error::Elapsed>();
@@ -94,6 +97,7 @@ pub(crate) fn is_outage(error: &anyhow::Error) -> bool {
         Some(state) => {
             matches!(state.code().get(..2), Some("08" | "40" | "53" | "57"))
                 || *state == SqlState::READ_ONLY_SQL_TRANSACTION
+                || *state == SqlState::LOCK_NOT_AVAILABLE
         }
         None => error.is_closed() || error.source().is_some_and(|it| it.is::<std::io::Error>()),
     }

@@ -15,10 +15,10 @@ pub use database::DatabaseConfig;
 use morrow_client::{Connector, FollowConfig, Follower, VerifiedBlock};
 use morrow_types::{Height, LogVerifier, Network};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::cursor::{Cursor, create_tables};
+use crate::cursor::{Cursor, create_tables, terminate_stalled_sinks};
 use crate::rows::RowWriter;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -26,6 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_QUEUED_BLOCKS: usize = 8;
 /// A transaction takes no further block after this time.
 const MAX_TRANSACTION_TIME: Duration = Duration::from_secs(1);
+/// A transaction may take `unavailable_timeout`, and at least this long.
+const MIN_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The source and the destination of the log.
 pub struct Sink {
@@ -77,11 +79,8 @@ impl Sink {
             .connect()
             .await
             .context("cannot connect to the database")?;
-        let transaction = client.transaction().await?;
-        create_tables(&transaction, &self.verifier).await?;
-        let cursor = Cursor::lock(&transaction, &self.verifier).await?;
-        cursor.commit(transaction, &self.verifier).await?;
-        let mut height = cursor.get_height();
+        let transaction_timeout = self.unavailable_timeout.max(MIN_TRANSACTION_TIMEOUT);
+        let mut height = timeout(transaction_timeout, self.prepare_tables(&mut client)).await??;
         if self.is_complete(height) {
             return Ok(height);
         }
@@ -107,8 +106,9 @@ impl Sink {
             anyhow::Ok(())
         });
         while let Some(block) = blocks.recv().await {
+            let write = self.write_blocks(&mut client, block, &mut blocks);
             let received_height;
-            (height, received_height) = self.write_blocks(&mut client, block, &mut blocks).await?;
+            (height, received_height) = timeout(transaction_timeout, write).await??;
             *unavailable_since = None;
             if height < received_height {
                 return Ok(height);
@@ -120,6 +120,16 @@ impl Sink {
             .into_iter()
             .collect::<Result<()>>()?;
         Ok(height)
+    }
+
+    /// Returns the stored height.
+    async fn prepare_tables(&self, client: &mut Client) -> Result<Height> {
+        let transaction = client.transaction().await?;
+        create_tables(&transaction, &self.verifier).await?;
+        terminate_stalled_sinks(&transaction).await?;
+        let cursor = Cursor::lock(&transaction, &self.verifier).await?;
+        cursor.commit(transaction, &self.verifier).await?;
+        Ok(cursor.get_height())
     }
 
     /// Commits `block` and the blocks that are already queued. Returns the stored height, and that of
