@@ -31,8 +31,14 @@ The gateway had its own HPACK parser, to find `#` in paths. It now gets the path
 
 ## Cost
 
-One more copy of received bytes, a buffer of 8 KiB for each connection, and the table of `httlib-hpack`. The speed was not measured.
+One more copy of received bytes, a buffer of 8 KiB for each connection, and the dynamic table. The speed was not measured.
 A malformed header block now closes the connection without a GOAWAY frame.
+
+## The table and the Huffman code
+
+They first came from `httlib-hpack` and `httlib-huffman`, which have had no commit since 2021 and ran before authentication. No replacement fitted: h2's module is private, `loona-hpack` builds its
+Huffman table for each string, and `shiguredo_http2` is a pre-release that searches 257 codes for each symbol. The filter already had its own parser, so both crates are dropped.
+The code is canonical, so its decoder has 20 lines. It is tested against the encoder of Python's `hpack`. Its speed was not measured.
 
 ## Tests
 

@@ -1,7 +1,9 @@
 //! Limits the memory and the work that a client can cause in the HTTP/2 library.
 
+mod header_table;
 mod headers;
 mod hpack;
+mod huffman;
 mod transport;
 
 use std::io;

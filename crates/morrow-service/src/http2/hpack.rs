@@ -2,27 +2,25 @@
 
 use std::borrow::Cow;
 
-use httlib_hpack::table::Table;
-use httlib_huffman::DecoderSpeed;
+use super::header_table::{HeaderTable, count_field_bytes};
+use super::huffman::decode_huffman;
 
 /// The default of SETTINGS_HEADER_TABLE_SIZE, which no server here changes.
 const MAX_TABLE_BYTES: u32 = 4096;
-/// What each field adds to the size of a header list, besides its name and value.
-const FIELD_OVERHEAD_BYTES: usize = 32;
 const NEVER_INDEXED: u8 = 0x10;
 const HUFFMAN_FLAG: u8 = 0x80;
 const LENGTH_MASK: u8 = 0x7f;
 
 /// Holds the dynamic table of one connection.
 pub struct HeaderDecoder {
-    table: Table<'static>,
+    table: HeaderTable,
     max_header_bytes: usize,
 }
 
 impl HeaderDecoder {
     pub fn new(max_header_bytes: usize) -> Self {
         Self {
-            table: Table::with_dynamic_size(MAX_TABLE_BYTES),
+            table: HeaderTable::new(MAX_TABLE_BYTES),
             max_header_bytes,
         }
     }
@@ -34,31 +32,32 @@ impl HeaderDecoder {
         while let Some(&first_byte) = block.first() {
             let (name, value) = match first_byte {
                 0x80.. => {
-                    let (name, value) = self.table.get(read_integer(&mut block, 0x7f)?)?;
+                    let (name, value) = self.table.get_field(read_integer(&mut block, 0x7f)?)?;
                     (name.into(), value.into())
                 }
                 0x20..0x40 => {
                     let size = read_integer(&mut block, 0x1f);
-                    (self.table).update_max_dynamic_size(size.filter(|it| *it <= MAX_TABLE_BYTES)?);
+                    (self.table).set_max_bytes(size.filter(|it| *it <= MAX_TABLE_BYTES)?);
                     continue;
                 }
                 _ => {
                     let prefix_mask = if first_byte < 0x40 { 0x0f } else { 0x3f };
                     let name = match read_integer(&mut block, prefix_mask)? {
                         0 => read_string(&mut block)?,
-                        index => self.table.get(index)?.0.into(),
+                        index => self.table.get_field(index)?.0.into(),
                     };
                     (name, read_string(&mut block)?)
                 }
             };
             if list_bytes <= self.max_header_bytes {
-                list_bytes += name.len() + value.len() + FIELD_OVERHEAD_BYTES;
+                list_bytes += count_field_bytes(&name, &value);
                 output.push(NEVER_INDEXED);
                 write_string(&mut output, &name);
                 write_string(&mut output, &value);
             }
             if matches!(first_byte, 0x40..0x80) {
-                self.table.insert(name.into_owned(), value.into_owned());
+                self.table
+                    .insert_field(name.into_owned(), value.into_owned());
             }
         }
         Some(output)
@@ -87,9 +86,7 @@ fn read_string<'a>(block: &mut &'a [u8]) -> Option<Cow<'a, [u8]>> {
     if !is_compressed {
         return Some(bytes.into());
     }
-    let mut text = Vec::new();
-    httlib_huffman::decode(bytes, &mut text, DecoderSpeed::FourBits).ok()?;
-    Some(text.into())
+    decode_huffman(bytes).map(Cow::from)
 }
 
 fn write_string(output: &mut Vec<u8>, text: &[u8]) {
@@ -116,16 +113,9 @@ mod tests {
     }
 
     #[test]
-    fn compressed_strings_decode_and_random_blocks_do_not_panic() {
+    fn random_blocks_do_not_panic() {
         let (mut random, mut decoder) = (StdRng::seed_from_u64(1), create_decoder());
-        for index in 0..100_000 {
-            let length = random.random_range(0..30);
-            let alphabet = &[b' '..=b'~', 0..=u8::MAX][index % 2];
-            let text = Vec::from_iter((0..length).map(|_| random.random_range(alphabet.clone())));
-            let mut encoded = vec![0];
-            httlib_huffman::encode(&text, &mut encoded).unwrap();
-            encoded[0] = 0x7f + encoded.len() as u8;
-            assert_eq!(read_string(&mut &encoded[..]), Some(text.into()));
+        for _ in 0..100_000 {
             let mut block: [u8; 20] = random.random();
             decoder.expand_block(&block);
             (block[0], block[1]) = (0x44, random.random_range(0x80..0x90));
@@ -149,6 +139,20 @@ mod tests {
         let expected = b"\x10\x01a\x01b".repeat(3);
         assert_eq!(decoder.expand_block(&block), Some(expected));
         assert_eq!(decoder.expand_block(b"\xbe").unwrap(), b"\x10\x01a\x01c");
+    }
+
+    #[test]
+    fn insertion_evicts_the_oldest_entries() {
+        let mut decoder = create_decoder();
+        // The size update leaves 68 bytes, which exactly two of these fields fill.
+        decoder.expand_block(b"\x3f\x25\x40\x01a\x011\x7e\x012\x7e\x013");
+        assert_eq!(
+            decoder.expand_block(b"\xbe\xbf").unwrap(),
+            b"\x10\x01a\x013\x10\x01a\x012"
+        );
+        assert_eq!(decoder.expand_block(b"\xc0"), None);
+        decoder.expand_block(&[b"\x7e\x24", &[b'x'; 36][..]].concat());
+        assert_eq!(decoder.expand_block(b"\xbe"), None);
     }
 
     #[test]
