@@ -108,7 +108,7 @@ impl Account {
     /// For a master key it can take a signature's time for each transfer.
     pub fn list_receipts(&self, block: &VerifiedBlock) -> Vec<Receipt> {
         if !self.is_master() {
-            return block.list_receipts(|sender| *sender == self.sender);
+            return block.list_receipts(&self.sender);
         }
         let transfers = block
             .iter()
@@ -118,7 +118,7 @@ impl Account {
             .into_par_iter()
             .filter(|(_, transfer)| self.has_signed(*transfer));
         let senders: HashSet<_> = own.map(|(sender, _)| sender).collect();
-        block.list_receipts(|sender| senders.contains(sender))
+        block.select_receipts(|_, it| senders.contains(&it.get_sender()))
     }
 
     /// Signs each of `attempts`, which has the index of its order.
