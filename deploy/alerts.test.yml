@@ -256,6 +256,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="MorrowDamagedBlocks",instance="a"}', value: 1}
       - {expr: *firing, eval_time: 70m, exp_samples: []}
+  - name: MorrowArchiveFailing
+    interval: 1m
+    input_series:
+      - {series: 'morrow_archive_failing{instance="a"}', values: '1x30'}
+      - {series: 'morrow_archive_failing{instance="b"}', values: '1x10 0x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="MorrowArchiveFailing",instance="a"}', value: 1}
   - name: MorrowHistoryIncomplete
     interval: 1m
     input_series:

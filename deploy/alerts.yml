@@ -104,6 +104,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Stored blocks were damaged and are fetched again. Check the disk.
+      - alert: MorrowArchiveFailing
+        expr: morrow_archive_failing > 0 or morrow_archive_damaged_blocks > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The object store is unavailable, or has damage that no peer has repaired. See the log.
       - alert: MorrowHistoryIncomplete
         expr: morrow_missing_blocks > 0 and delta(morrow_missing_blocks[15m]) >= 0 unless morrow_ready == 0
         for: 15m

@@ -91,6 +91,11 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         }))
     },
     |_| Message::SenderSummaries(Arc::default()),
+    |factory| Message::GetHistory {
+        heights: 1..factory.draw_height().0,
+        position: 0,
+    },
+    |_| Message::History(Arc::default()),
     |factory| Message::Evidence(factory.forge_evidence().into()),
     |factory| {
         let evidence = factory.forge_evidence();

@@ -2,7 +2,7 @@
 //!
 //! The caller decides which members are in service, because a driver can measure more than the core.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -80,6 +80,17 @@ fn find_indexed_heights(inventories: &[&Inventory], min_count: usize) -> RangeSe
         (start, count) = (end.max(1), count + change);
     }
     heights
+}
+
+/// Counts the object stores of the `peers` that have each of `heights` on their disk or in their archive.
+fn count_stores(peers: &[&Inventory], heights: &[Range<u64>]) -> usize {
+    let get_store_id = |peer: &&Inventory| {
+        let archive = peer.archive.as_ref()?;
+        let held =
+            &to_range_set(peer.blocks.as_slice()) | &to_range_set(archive.heights.as_slice());
+        (heights.iter().all(|it| held.gaps(it).next().is_none())).then_some(archive.store_id)
+    };
+    BTreeSet::from_iter(peers.iter().filter_map(get_store_id)).len()
 }
 
 impl Status {
@@ -259,8 +270,13 @@ impl Status {
             (DataKind::Evidence, fault_count + 1),
         ];
         let find_shortage = |inventories: &[&Inventory], (kind, required_count)| {
-            let holders = inventories.iter().filter(|peer| holds_data(peer, kind));
-            let holder_count = holders.count();
+            let (holders, others): (Vec<&Inventory>, _) =
+                inventories.iter().partition(|peer| holds_data(peer, kind));
+            let holder_count = holders.len()
+                + match kind {
+                    DataKind::Blocks => count_stores(&others, &history.blocks),
+                    _ => 0,
+                };
             (holder_count < required_count).then_some(CopyShortage {
                 kind,
                 holder_count,

@@ -6,7 +6,7 @@ use morrow_types::KeyOrigin;
 use crate::api::Authenticator;
 use crate::descriptors::{check_client_count, reserve_descriptors};
 use crate::timeline::check_timeline_file;
-use crate::{Config, Setup};
+use crate::{Config, RemoteStore, Setup};
 
 /// Checks what [`Setup::load`] does not: the API clients, the listeners, the timeline file, the limit
 /// on open files, and that every key file loads and can be erased. It binds no port and does not
@@ -23,6 +23,9 @@ pub(crate) fn check_voting_setup(setup: &Setup) -> Result<()> {
     setup.keyring.check_files()?;
     check_listeners(&setup.config)?;
     check_retention_choice(setup)?;
+    if let Some(archive) = &setup.config.archive {
+        RemoteStore::new(&archive.url)?;
+    }
     if let Some(path) = &setup.config.timeline_file {
         check_timeline_file(path, &setup.config.data_directory)
             .with_context(|| format!("cannot create timeline_file {}", path.display()))?;

@@ -11,6 +11,8 @@ use morrow_keys::{KeyDirectory, SealingConfig};
 use morrow_types::{Change, MemberId, read_text_file};
 use serde::{Deserialize, Serialize};
 
+use crate::ArchiveConfig;
+
 const MAX_THREAD_COUNT: usize = 256;
 const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 
@@ -50,6 +52,9 @@ pub struct Config {
     /// The commands that encrypt key files. Without it, new key files are plaintext.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sealing: Option<SealingConfig>,
+    /// The object store that keeps all blocks. With it, retention prunes only what it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveConfig>,
     /// Limits on clients, peers and the disk.
     #[serde(default, skip_serializing_if = "Limits::is_default")]
     pub limits: Limits,
@@ -247,6 +252,10 @@ impl Config {
                 "api.tls.clients has {count} entries, expected 1 to {max_count}"
             );
         }
+        ensure!(
+            (self.archive.iter()).all(|it| it.key_file.is_none() || it.signer.is_none()),
+            "archive.key_file has no effect with archive.signer; remove one of them"
+        );
         let thread_count = self.worker_threads.map_or(1, NonZeroUsize::get);
         ensure!(
             thread_count <= MAX_THREAD_COUNT,
@@ -280,6 +289,10 @@ impl Config {
     }
 
     pub(crate) fn resolve_paths(&mut self, directory: &Path) {
+        if let Some(archive) = self.archive.as_mut().filter(|it| it.signer.is_none()) {
+            let default = self.key_file.with_file_name("archive.key");
+            archive.key_file = Some(directory.join(archive.key_file.as_ref().unwrap_or(&default)));
+        }
         let mut paths = vec![
             &mut self.genesis,
             &mut self.key_file,

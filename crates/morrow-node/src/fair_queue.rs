@@ -21,14 +21,19 @@ impl<T> FairQueue<T> {
 
     /// Returns false, and drops `item`, if the queue of `producer` is full.
     pub fn try_push(&self, producer: usize, item: T) -> bool {
+        self.push_or_return(producer, item).is_ok()
+    }
+
+    /// Returns `item` if the queue of `producer` is full.
+    pub fn push_or_return(&self, producer: usize, item: T) -> Result<(), T> {
         let mut items = self.items.lock();
         if items.count_items(producer) >= self.producer_capacity {
-            return false;
+            return Err(item);
         }
         items.push(producer, 1, item);
         drop(items);
         self.has_item.notify_one();
-        true
+        Ok(())
     }
 
     /// Blocks until there is an item, and returns it with its producer.

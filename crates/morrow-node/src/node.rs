@@ -22,6 +22,7 @@ use tokio::task::spawn_blocking;
 
 use crate::activity::ActivityMonitor;
 use crate::api::{ApiParts, Authenticator, spawn_api};
+use crate::archive::{HistoryInbox, HistoryServer, OpenArchive, PeerSources};
 use crate::check::check_retention_choice;
 use crate::clock::Clock;
 use crate::descriptors::{check_client_count, reserve_descriptors};
@@ -69,7 +70,7 @@ pub async fn run_node(
     check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
     let authenticator = Authenticator::new(setup)?;
     check_retention_choice(setup)?;
-    let (listeners, guard, opened) = tokio::select! {
+    let (listeners, guard, opened, archive) = tokio::select! {
         result = open_resources(setup.clone()) => result?,
         () = &mut stop_signal => {
             tracing::warn!("validator stopped before the data directory was open");
@@ -84,6 +85,7 @@ pub async fn run_node(
         setup,
         supervisor,
         guard,
+        archive,
         metrics: Arc::new(Metrics::new()?),
     };
     let node = starter.start(api_runtime, listeners, authenticator, opened, manager_setup)?;
@@ -113,7 +115,9 @@ pub async fn run_node(
     Ok(next_release)
 }
 
-async fn open_resources(setup: Arc<Setup>) -> Result<(Listeners, DirectoryGuard, Opened)> {
+async fn open_resources(
+    setup: Arc<Setup>,
+) -> Result<(Listeners, DirectoryGuard, Opened, Option<OpenArchive>)> {
     // The lock is taken first, so that a second start of one validator names the directory.
     let directory = setup.config.data_directory.clone();
     let disk = Arc::new(spawn_blocking(|| FileDisk::open(directory)).await??);
@@ -126,10 +130,13 @@ async fn open_resources(setup: Arc<Setup>) -> Result<(Listeners, DirectoryGuard,
             &setup.network,
             setup.index,
         )?;
-        let opened = storage::open(disk, &setup)?;
+        let archive = (setup.config.archive.as_ref())
+            .map(|config| OpenArchive::open(config, &setup.genesis))
+            .transpose()?;
+        let opened = storage::open(disk, &setup, archive.as_ref())?;
         // On a full volume, the first attempt fails, and opening the directory frees space.
         record_protocol_version(&setup.config, get_protocol_version());
-        Ok((listeners, guard, opened))
+        Ok((listeners, guard, opened, archive))
     };
     spawn_blocking(open_storage).await?
 }
@@ -179,6 +186,7 @@ struct Starter<'a> {
     setup: &'a Arc<Setup>,
     supervisor: Supervisor,
     guard: DirectoryGuard,
+    archive: Option<OpenArchive>,
     metrics: Arc<Metrics>,
 }
 
@@ -229,6 +237,7 @@ impl Starter<'_> {
 
         let reader = Reader {
             blocks: opened.reader,
+            archive: self.archive.as_ref().map(|it| it.archive.clone()),
             inputs: inputs.clone(),
             metrics: metrics.clone(),
             monitor: Default::default(),
@@ -254,6 +263,7 @@ impl Starter<'_> {
             meshes[0].clone(),
         )?;
         self.spawn_disk_checks(reader.clone(), fetcher)?;
+        let history_inbox = self.spawn_archive(&reader, snapshot.clone(), meshes[0].clone())?;
 
         let api_parts = ApiParts {
             listener: listeners.api,
@@ -285,6 +295,8 @@ impl Starter<'_> {
                 meshes[1].clone(),
             )?,
             sender_summary_inbox,
+            history_server: HistoryServer::spawn(supervisor, reader.clone(), meshes[1].clone())?,
+            history_inbox,
             evidence_inbox: spawn_evidence_replicator(
                 supervisor,
                 setup,
@@ -357,6 +369,30 @@ impl Starter<'_> {
             metrics: self.metrics.clone(),
         };
         spawn_http(listener, reporter);
+    }
+
+    fn spawn_archive(
+        &self,
+        reader: &Reader,
+        snapshot: SnapshotCell,
+        control: MeshHandle,
+    ) -> Result<HistoryInbox> {
+        let inbox = HistoryInbox::default();
+        if let Some(archive) = &self.archive {
+            let sources = Box::new(PeerSources {
+                snapshot,
+                control,
+                inbox: inbox.clone(),
+            });
+            archive.spawn_uploader(&self.supervisor, reader.clone())?;
+            archive.spawn_repairer(
+                &self.supervisor,
+                reader.clone(),
+                self.setup.log_verifier.clone(),
+                sources,
+            )?;
+        }
+        Ok(inbox)
     }
 
     fn spawn_disk_checks(&self, reader: Reader, fetcher: SenderSummaryFetcher) -> Result<()> {

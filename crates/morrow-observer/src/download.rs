@@ -34,12 +34,13 @@ impl Observer {
         Ok(())
     }
 
-    /// Stores new blocks without end. It skips the ones that the sources have pruned.
+    /// Stores new blocks without end. It skips the ones that the archive has, or that the sources have pruned.
     pub(crate) async fn follow_log(&self) -> Result<()> {
         let mut sources = self.sources.subscribe();
         let follow_after =
             |height: Height| self.create_follower(self.get_sources(), height.plus(1), None);
-        let mut height = self.replica.blocks.get_height();
+        let mut height =
+            (self.replica.blocks.get_height()).max(self.replica.wait_for_archive().await);
         let mut follower = follow_after(height);
         loop {
             let later_block = tokio::select! {
@@ -78,9 +79,8 @@ impl Observer {
 
     /// Fetches skipped and damaged blocks without end, the newest first.
     pub(crate) async fn repair_gaps(&self) -> Result<()> {
-        let blocks = &self.replica.blocks;
         loop {
-            let (gaps, sources) = (blocks.get_missing(), self.sources.subscribe());
+            let (gaps, sources) = (self.replica.list_gaps(), self.sources.subscribe());
             for gap in gaps.iter().rev() {
                 if let Err(error) = self.fill_gap(gap.clone()).await? {
                     if let Some(block) = self.find_later_block(gap.clone(), 1).await {
@@ -94,7 +94,7 @@ impl Observer {
             }
             let mut retry_at = Instant::now() + GAP_RETRY_INTERVAL;
             let is_unchanged =
-                || blocks.get_missing() == gaps && matches!(sources.has_changed(), Ok(false));
+                || self.replica.list_gaps() == gaps && matches!(sources.has_changed(), Ok(false));
             if is_unchanged() {
                 let mut confirmed_gaps = Vec::new();
                 for gap in &gaps {
@@ -217,7 +217,7 @@ impl Observer {
         None
     }
 
-    fn create_follower(
+    pub(crate) fn create_follower(
         &self,
         sources: Vec<Connector>,
         from_height: Height,

@@ -3,6 +3,7 @@
 //! [`morrow_node::Replica`] stores blocks and serves them, with a validator's own code. This crate
 //! obtains them from validators, other observers and archives, and verifies them first.
 
+mod archive_sources;
 mod download;
 mod handovers;
 mod import;

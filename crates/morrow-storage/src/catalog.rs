@@ -25,6 +25,8 @@ pub(crate) struct Catalog {
     pub held: RangeInclusiveSet<u64>,
     /// The heights that are kept even below `first_height`, because they hold unexpired early ids.
     pub pinned: RangeInclusiveSet<u64>,
+    /// The heights of which the archive has a verified copy.
+    pub archived: RangeInclusiveSet<u64>,
     /// The heights found damaged in this run and not yet replaced.
     pub damaged: RangeInclusiveSet<u64>,
     /// Like `damaged`, but of all runs. Other absent heights can still have index entries of abandoned blocks.
@@ -59,6 +61,7 @@ impl Catalog {
             height: 0,
             held: RangeInclusiveSet::new(),
             pinned: RangeInclusiveSet::new(),
+            archived: RangeInclusiveSet::new(),
             damaged: RangeInclusiveSet::new(),
             previously_held: RangeInclusiveSet::new(),
             dropped: RangeInclusiveSet::new(),

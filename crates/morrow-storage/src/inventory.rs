@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use morrow_crypto::Digest;
-use morrow_types::{Height, Inventory, RangeList, RetainedHistory};
+use morrow_types::{ArchiveInventory, Height, Inventory, RangeList, RetainedHistory};
 use rangemap::RangeInclusiveSet;
 
 use crate::BlockReader;
@@ -37,6 +37,11 @@ impl BlockReader {
         let mut heights = catalog.held.clone();
         heights.insert(catalog.height + 1..=u64::MAX);
         let evidence_digest = catalog.evidence_digest;
+        let archive = self.store.options.archive.map(|it| ArchiveInventory {
+            store_id: it.store_id,
+            heights: RangeList::from_ascending(catalog.archived.iter().map(to_range)),
+            first_retained_height: Height(catalog.first_height),
+        });
         drop(catalog);
         let blocks = RangeList::from_ascending(heights.iter().map(to_range));
         heights.extend(self.store.senders.list_run_heights());
@@ -45,12 +50,14 @@ impl BlockReader {
             blocks,
             indexed: RangeList::from_ascending(heights.iter().map(to_range)),
             evidence_digest,
+            archive,
             ..Inventory::default()
         }
     }
 
     /// Leaves out the blocks that are past the retention period and not yet pruned, because each
     /// validator prunes at other moments. Their sender index still counts, even before it is written.
+    /// Blocks that await their upload count too.
     pub fn read_retained_history(&self) -> Result<RetainedHistory> {
         let (store, Height(height)) = (&self.store, self.get_height());
         let mut blocks = store.get_catalog().held.clone();
@@ -61,7 +68,7 @@ impl BlockReader {
         if let Some(loaded) = store.read_block(height, |entry| store.load_head(height, entry))?
             && let Some(expired_height) = find_first_retained(store, &loaded.head.lane_indexes)?
         {
-            blocks.remove(0..=expired_height);
+            blocks.remove(0..=store.keep_unarchived_blocks(expired_height + 1) - 1);
         }
         for heights in blocks.iter() {
             indexed.remove(heights.clone());

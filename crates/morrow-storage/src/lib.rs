@@ -5,6 +5,7 @@
 
 mod abandonment;
 mod archive;
+mod archived_heights;
 mod batch_loss;
 mod block_writer;
 mod cache;
@@ -44,7 +45,10 @@ mod unread_frames;
 mod vote_log;
 
 pub use abandonment::{AbandonedBlocks, UnopenedDirectory};
-pub use archive::{ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveReader, export_archive};
+pub use archive::{
+    ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveFrame, ArchiveReader, ArchiveWriter, FrameBuilder,
+    compress_columns, decompress_columns, export_archive,
+};
 pub use data_log::DataLog;
 pub use directory::STORAGE_FORMAT_VERSION;
 pub use directory_id::DirectoryIds;
@@ -59,7 +63,7 @@ pub use memory::{DiskFault, MemoryDisk};
 pub use open::{
     Opened, count_segments_to_rebuild, initialize, open, open_reader, read_epochs, read_evidence,
 };
-pub use options::{Options, SpaceLevel};
+pub use options::{ArchiveLink, Options, SpaceLevel};
 pub use reader::BlockReader;
 pub use recovery::ReplayReport;
 pub use scrub::ScrubCursor;

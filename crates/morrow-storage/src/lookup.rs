@@ -1,7 +1,7 @@
 //! Finds a transfer by its sender and id, or proves that it was never ordered.
 
 use morrow_crypto::PublicKey;
-use morrow_types::{ClockState, Receipt, Transfer, TransferId, TransferKey};
+use morrow_types::{ClockState, Height, Receipt, Transfer, TransferId, TransferKey};
 
 use crate::BlockReader;
 use crate::error::Result;
@@ -41,15 +41,27 @@ pub enum Resolution {
     Unknown,
 }
 
+impl Lookup {
+    /// Compares the ordered contents with those of the submitted `transfer`.
+    pub fn into_resolution(self, transfer: &Transfer) -> Resolution {
+        match self {
+            Self::Found(receipt)
+                if receipt.transfer.to_ref().get_contents() == transfer.to_ref().get_contents() =>
+            {
+                Resolution::Receipt(receipt)
+            }
+            Self::Found(receipt) => Resolution::Conflict(receipt),
+            Self::Expired => Resolution::Expired,
+            Self::Pruned => Resolution::Pruned,
+            Self::Pending | Self::Incomplete => Resolution::Unknown,
+        }
+    }
+}
+
 impl BlockReader {
     /// Searches the blocks whose timestamps can order `id`, and those that may hold it as an early id.
     pub fn find_transfer(&self, sender: &PublicKey, id: &TransferId) -> Result<Lookup> {
-        let search = Search {
-            store: &self.store,
-            sender,
-            id,
-            key: TransferKey::new(sender, id),
-        };
+        let search = Search::new(&self.store, sender, id);
         // Nearly every transfer is in one of the first blocks after its creation time.
         let pivot = self.store.find_last_block(|height| {
             let is_old = |entry: IndexEntry| Ok(entry.timestamp_ms < id.get_created_ms());
@@ -68,21 +80,20 @@ impl BlockReader {
         Ok(result)
     }
 
+    /// Continues a search that has excluded every block below `height`.
+    pub fn find_transfer_from(
+        &self,
+        sender: &PublicKey,
+        id: &TransferId,
+        height: Height,
+    ) -> Result<Lookup> {
+        Search::new(&self.store, sender, id).search_upward(height.0.checked_sub(1))
+    }
+
     /// Looks up `transfer` and compares its contents with the ordered ones.
     pub fn resolve(&self, transfer: &Transfer) -> Result<Resolution> {
-        let transfer = transfer.to_ref();
-        let lookup = self.find_transfer(&transfer.get_sender(), &transfer.get_id())?;
-        Ok(match lookup {
-            Lookup::Found(receipt) => {
-                match receipt.transfer.to_ref().get_contents() == transfer.get_contents() {
-                    true => Resolution::Receipt(receipt),
-                    false => Resolution::Conflict(receipt),
-                }
-            }
-            Lookup::Expired => Resolution::Expired,
-            Lookup::Pruned => Resolution::Pruned,
-            Lookup::Pending | Lookup::Incomplete => Resolution::Unknown,
-        })
+        let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
+        Ok(self.find_transfer(&sender, &id)?.into_resolution(transfer))
     }
 }
 
@@ -95,7 +106,16 @@ struct Search<'a> {
     key: TransferKey,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    fn new(store: &'a Store, sender: &'a PublicKey, id: &'a TransferId) -> Self {
+        Self {
+            store,
+            sender,
+            id,
+            key: TransferKey::new(sender, id),
+        }
+    }
+
     /// Searches the blocks above `pivot`, or all blocks if there is none.
     fn search_upward(&self, pivot: Option<u64>) -> Result<Lookup> {
         let range = self.store.network.get_id_range(self.id.get_created_ms());

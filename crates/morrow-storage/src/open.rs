@@ -191,6 +191,7 @@ fn free_space(
     let Some(mut first_height) = find_first_retained(&store, &lane_indexes)? else {
         return Ok(false);
     };
+    first_height = store.keep_unarchived_blocks(first_height);
     let (previous_height, retained_height) = (store.get_catalog().first_height, first_height);
     if options.has_sender_indexer {
         first_height = index_lowest_blocks(&store, directory, first_height)?;

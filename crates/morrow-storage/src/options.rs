@@ -1,5 +1,7 @@
 //! Operator settings and size limits.
 
+use morrow_crypto::Digest;
+
 use crate::DiskSpace;
 
 const DEFAULT_STOP_FREE_BYTES: u64 = 256 << 20;
@@ -27,10 +29,21 @@ pub struct Options {
     pub cache_bytes: usize,
     /// Whether the driver runs a [`crate::SenderIndexer`]. Retention then prunes only indexed blocks.
     pub has_sender_indexer: bool,
+    /// With an archive, retention prunes only after [`crate::BlockReader::set_archived_heights`].
+    pub archive: Option<ArchiveLink>,
     /// The entries of the sender index that are kept in memory before they are written as a run.
     pub sender_run_entries: usize,
     /// The blocks after which a run is written anyway, which bound what a start indexes again.
     pub sender_run_blocks: u64,
+}
+
+/// What a data directory knows about its archive at the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveLink {
+    /// See [`morrow_types::ArchiveInventory::store_id`].
+    pub store_id: Digest,
+    /// No lower block needs an upload.
+    pub first_height: u64,
 }
 
 impl Default for Options {
@@ -45,6 +58,7 @@ impl Default for Options {
             vote_log_bytes: 2 << 20,
             cache_bytes: 16 << 20,
             has_sender_indexer: false,
+            archive: None,
             sender_run_entries: 1 << 18,
             sender_run_blocks: 256,
         }

@@ -110,6 +110,20 @@ impl BlockReader {
         Ok(finality.flatten())
     }
 
+    /// Returns all chunks of a block, or `None` if it is missing or pruned.
+    pub fn read_chunks(&self, height: Height) -> Result<Option<Vec<BlockChunk>>> {
+        let (mut chunks, mut position) = (Vec::new(), 0);
+        while let Some(chunk) = self.read_chunk(height, position)? {
+            position += chunk.transfers.len() as u32;
+            let is_last = position >= chunk.certified.header.transfer_count;
+            chunks.push(chunk);
+            if is_last {
+                return Ok(Some(chunks));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the transfers from `position` on that fit in one chunk. Returns `None` if the block
     /// is missing or pruned, or if `position` is above its transfer count.
     pub fn read_chunk(&self, height: Height, position: u32) -> Result<Option<BlockChunk>> {

@@ -22,9 +22,16 @@ const MAX_DELETED_INDEX_FILES: u64 = 64;
 /// window. It is kept, because it shows that no pruned block belongs to the window.
 /// `lane_indexes` are those of the highest block.
 pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result<Option<u64>> {
-    let Some(retention_ms) = store.options.retention_ms else {
-        return Ok(None);
-    };
+    (store.options.retention_ms).map_or(Ok(None), |it| {
+        find_last_older_block(store, lane_indexes, it)
+    })
+}
+
+fn find_last_older_block(
+    store: &Store,
+    lane_indexes: &[u64],
+    retention_ms: u64,
+) -> Result<Option<u64>> {
     let height = store.get_catalog().height;
     // Damage that retention finds would never reach the driver, so it is left to the next reader.
     let read_time_ms = |height| -> Result<Option<u64>> {
@@ -53,8 +60,16 @@ pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result
 
 /// Like [`find_first_retained`], but keeps the blocks that the sender index has yet to read. Only that
 /// index can show that a key never paid in pruned blocks.
+///
+/// It also keeps the blocks that await their upload, and prunes archived gaps below the duplicate window.
 pub(crate) fn find_pruning_height(store: &Store, lane_indexes: &[u64]) -> Result<Option<u64>> {
-    match find_first_retained(store, lane_indexes)? {
+    let mut height = find_first_retained(store, lane_indexes)?;
+    if let gap_end @ Some(_) = store.find_archived_gap_end()
+        && gap_end <= find_last_older_block(store, lane_indexes, 0)?
+    {
+        height = height.max(gap_end);
+    }
+    match height.map(|it| store.keep_unarchived_blocks(it)) {
         Some(height) if store.options.has_sender_indexer => Ok(Some(
             height.min(store.find_first_unindexed()?.unwrap_or(height)),
         )),

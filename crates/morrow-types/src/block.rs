@@ -128,3 +128,20 @@ pub struct BlockChunk {
     /// As many whole transfers as fit in [`MAX_CHUNK_BYTES`], or the rest of the block.
     pub transfers: TransferList,
 }
+
+impl BlockChunk {
+    /// Returns where the next chunk of the log begins.
+    pub fn get_end(&self) -> crate::LogPosition {
+        let header = &self.certified.header;
+        match self
+            .first_position
+            .saturating_add(self.transfers.len() as u32)
+        {
+            position if position < header.transfer_count => crate::LogPosition {
+                height: header.height,
+                position,
+            },
+            _ => crate::LogPosition::from_height(header.height.plus(1)),
+        }
+    }
+}

@@ -6,6 +6,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
 
+use crate::Height;
+
 /// The limit on the ranges of a [`RangeList`].
 const MAX_RANGE_COUNT: usize = 16;
 
@@ -66,6 +68,19 @@ pub struct Inventory {
     pub handovers: RangeList,
     /// The digest of the keys of the synced proofs of misbehavior, if there are any.
     pub evidence_digest: Option<Digest>,
+    /// The validator's archive, if it has one.
+    pub archive: Option<ArchiveInventory>,
+}
+
+/// What a validator has uploaded to an object store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveInventory {
+    /// Equal for the archives in one bucket, which can be lost together.
+    pub store_id: Digest,
+    /// The heights that were read back, and are not known to be damaged.
+    pub heights: RangeList,
+    /// The validator's disk takes no lower block, even within the retention period.
+    pub first_retained_height: Height,
 }
 
 /// The history that a validator would have to fetch again after a wipe. No list is truncated.

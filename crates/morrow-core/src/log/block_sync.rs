@@ -187,10 +187,15 @@ impl BlockSync {
         if self.window_timestamp_ms < window_start_ms {
             self.window_height = tip.clock.early_ranges.find_highest(self.window_height);
         }
+        let list_pinned = || tip.clock.early_ranges.iter_heights(0).collect();
+        if let Some(archive) = &self.history.inventory.archive {
+            let height = archive.first_retained_height.minus(1);
+            self.history.expire_through(height, &list_pinned());
+        }
         let Some(retention_ms) = self.retention_ms else {
             return;
         };
-        let tip_clock = &tip.clock;
+
         let time_ms = tip.clock.get_retention_time_ms(tip.timestamp_ms);
         self.record_old_block(tip.height, time_ms);
         let is_old = |(height, block_ms): &mut (Height, u64)| {
@@ -200,8 +205,7 @@ impl BlockSync {
             (io.network).is_past_retention(*block_ms, time_ms, nominal_age_ms, retention_ms)
         };
         if let Some((height, _)) = self.oldest_known.take_if(is_old) {
-            let pinned = tip_clock.early_ranges.iter_heights(0).collect();
-            self.history.expire_through(height, &pinned);
+            self.history.expire_through(height, &list_pinned());
         }
     }
 }

@@ -389,3 +389,30 @@ fn wiped_validator_catches_up_with_peers_that_retain_few_blocks() {
     wipe_and_start(&mut cluster, 0);
     cluster.run_until(|cluster| cluster.get_status(0).has_history);
 }
+
+#[test]
+fn archives_in_one_bucket_count_as_one_copy() {
+    let mut status = run_with_retention([None; 4], 10).get_status(0);
+    let history = RetainedHistory {
+        blocks: once(1..50).collect(),
+        ..RetainedHistory::default()
+    };
+    for (store_ids, archived, expected) in [
+        ([0, 1, 1, 1], 1..40, Some(1)),
+        ([0, 1, 1, 2], 1..40, None),
+        ([0, 1, 2, 3], 1..39, Some(0)),
+    ] {
+        for (peer, store_id) in status.peers.iter_mut().zip(store_ids) {
+            let inventory =
+                Arc::make_mut(&mut Arc::make_mut(peer.claim.as_mut().unwrap()).inventory);
+            inventory.blocks = RangeList::from_ascending(once(40..u64::MAX));
+            inventory.archive = Some(morrow_types::ArchiveInventory {
+                store_id: morrow_crypto::Digest([store_id; 32]),
+                heights: RangeList::from_ascending(once(archived.clone())),
+                ..Default::default()
+            });
+        }
+        let shortage = status.find_copy_shortage(&history, |_| true);
+        assert_eq!(shortage.map(|it| it.holder_count), expected);
+    }
+}

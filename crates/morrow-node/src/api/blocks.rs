@@ -9,8 +9,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use morrow_api::{NEXT_HEIGHT_KEY, proto};
+use morrow_archive::{Archive, StoreError};
 use morrow_storage::{BlockReader, StorageError};
-use morrow_types::{BlockChunk, Height};
+use morrow_types::{BlockChunk, Height, LogPosition};
 use prometheus::IntCounter;
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -28,6 +29,8 @@ const PIECE_BYTES: usize = 32 * 1024;
 /// Each chunk has at most 1 MiB.
 const MAX_CACHED_CHUNKS: usize = 32;
 pub const MAX_CONCURRENT_READS: usize = 2;
+/// One client can use half of them.
+pub const MAX_ARCHIVE_READS: usize = 8;
 /// The cost of reading a block's head, in bytes of the rate limit.
 const READ_COST: usize = 8 * 1024;
 
@@ -63,6 +66,7 @@ pub struct BlockSource {
     /// The most recently used entry is first.
     cache: Mutex<VecDeque<(ChunkKey, CacheEntry)>>,
     reads: Arc<Semaphore>,
+    archive_reads: Arc<Semaphore>,
     limiter: Mutex<RateLimiter>,
     read_bytes: IntCounter,
 }
@@ -82,6 +86,7 @@ impl BlockSource {
             stored_height,
             cache: Mutex::default(),
             reads: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            archive_reads: Arc::new(Semaphore::new(MAX_ARCHIVE_READS)),
             limiter: Mutex::new(RateLimiter::new(bytes_per_second)),
         }
     }
@@ -116,7 +121,10 @@ impl BlockSource {
     ) -> Result<(proto::BlockChunk, Cursor), Status> {
         let height = cursor.get_height();
         self.wait_for_block(height).await?;
-        let chunk = self.get_chunk(client, cursor.chunk).await?;
+        let chunk = match self.get_chunk(client, cursor.chunk).await {
+            Ok(chunk) => chunk,
+            Err(_) => self.get_archived_chunk(client, cursor.chunk).await?,
+        };
 
         let (transfers, start) = (&chunk.transfers, cursor.sent_count);
         let is_full = |end: &usize| transfers.get_byte_range(start..*end).len() >= PIECE_BYTES;
@@ -154,6 +162,50 @@ impl BlockSource {
         let _permit = client.block_reads.acquire().await;
         let entry = self.get_cache_entry(key);
         (entry.get_or_try_init(|| self.read_chunk(key)).await).cloned()
+    }
+
+    async fn get_archived_chunk(
+        &self,
+        client: &Client,
+        key @ (height, position): ChunkKey,
+    ) -> Result<Arc<BlockChunk>, Status> {
+        let read = move |archive: &Archive| archive.read_chunk(LogPosition { height, position });
+        let chunk = Arc::new(self.read_archive(client, height, read).await?);
+        // Another stream may have set it.
+        let _ = self.get_cache_entry(key).set(chunk.clone());
+        Ok(chunk)
+    }
+
+    /// Runs `read` for a request at `height` that the disk cannot answer. It holds none of the permits
+    /// of disk reads, so a slow store delays no recent block.
+    pub async fn read_archive<T: Send + 'static>(
+        &self,
+        client: &Client,
+        height: Height,
+        read: impl FnOnce(&Archive) -> Result<Option<T>, StoreError> + Send + 'static,
+    ) -> Result<T, Status> {
+        if !self.reader.may_be_archived(height) {
+            return Err(self.describe_missing_block(height));
+        }
+        let permits = [
+            client.archive_reads.clone().acquire_owned().await,
+            self.archive_reads.clone().acquire_owned().await,
+        ];
+        let reader = self.reader.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _permits = permits;
+            reader.read_archive(read)?
+        });
+        (task.await.ok().flatten()).ok_or_else(|| {
+            Status::unavailable(format!(
+                "block {height} cannot be read from the archive now"
+            ))
+        })
+    }
+
+    /// Returns the lowest height that the disk or the archive has.
+    pub fn get_first_height(&self) -> Height {
+        self.reader.get_first_served_height()
     }
 
     fn get_cache_entry(&self, key: ChunkKey) -> CacheEntry {
@@ -211,6 +263,19 @@ impl BlockSource {
     pub fn describe_missing_block(&self, height: Height) -> Status {
         let first_height = self.reader.blocks.get_first_height();
         if height < first_height {
+            if let Some(next_height) = self
+                .reader
+                .find_archived_height(height)
+                .or((self.get_first_height() < height).then_some(first_height))
+            {
+                let mut status = Status::out_of_range(format!(
+                    "block {height} was pruned; the next height is {next_height}"
+                ));
+                status
+                    .metadata_mut()
+                    .insert(NEXT_HEIGHT_KEY, next_height.0.into());
+                return status;
+            }
             let message = format!("block {height} was pruned; the first height is {first_height}");
             return Status::out_of_range(message);
         }

@@ -8,6 +8,7 @@ use prometheus::IntGauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 
+use super::blocks::MAX_ARCHIVE_READS;
 use super::blocks::MAX_CONCURRENT_READS;
 use super::quota::{Pool, Quota};
 use crate::lock::Mutex;
@@ -37,6 +38,7 @@ pub struct Client {
     pub pending_bytes: Arc<Semaphore>,
     pub large_connections: Arc<Semaphore>,
     pub block_reads: Semaphore,
+    pub archive_reads: Arc<Semaphore>,
     /// Held while one of its packages waits for verification.
     pub package_lock: tokio::sync::Mutex<()>,
     calls: CountLimit,
@@ -95,6 +97,7 @@ impl Client {
                 connections: connections.create_quota(),
                 pending_bytes: Arc::new(Semaphore::new(pending_bytes)),
                 large_connections: Arc::new(Semaphore::new(MAX_LARGE_CONNECTIONS)),
+                archive_reads: Arc::new(Semaphore::new(MAX_ARCHIVE_READS / 2)),
                 block_reads: Semaphore::new(MAX_CONCURRENT_READS),
                 package_lock: Default::default(),
                 calls: CountLimit::new(limits.client_streams.get(), &metrics.client_streams),

@@ -43,7 +43,7 @@ pub async fn list_transfers(
     {
         result?;
     }
-    let _permit = client.block_reads.acquire().await;
+    let permit = client.block_reads.acquire().await;
     if request.is_timestamp_only {
         let read =
             move |blocks: &BlockReader| Ok(Some((blocks.read_timestamp_ms(start.height)?, 0)));
@@ -55,13 +55,24 @@ pub async fn list_transfers(
             ..Default::default()
         }));
     }
+    let archive_query = query.clone();
     let read_page = move |blocks: &BlockReader| {
         let listing = blocks.list_transfers(&query)?;
         Ok(Some((listing.page, listing.read_bytes)))
     };
     let page = blocks.run_read(read_page).await;
     let page = page.filter(|page| page.end > start || page.is_last);
-    let page = page.ok_or_else(|| blocks.describe_missing_block(start.height))?;
+    drop(permit);
+    let page = match page {
+        Some(page) => page,
+        None => {
+            blocks
+                .read_archive(&client, start.height, move |it| {
+                    it.list_transfers(&archive_query)
+                })
+                .await?
+        }
+    };
     Ok(Response::new(proto::ListTransfersResponse {
         network_id: Bytes::copy_from_slice(&network_id.0),
         validator_index,

@@ -1,4 +1,5 @@
 //! Answers from stored blocks, on one low-priority thread that clients share fairly.
+//! Lookups in the archive have further threads, so a slow store delays no other.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,12 +20,24 @@ use crate::threads::{Supervisor, ThreadClass};
 const MAX_QUEUED_LOOKUPS_PER_CLIENT: usize = 32_768;
 /// A lookup that has not started after this time is answered with `busy`.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+const ARCHIVE_THREAD_COUNT: usize = 8;
 const STORAGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub enum Query {
     /// A duplicate or old submission.
     Submission(Transfer),
     Receipt(PublicKey, TransferId),
+}
+
+impl Query {
+    fn get_key(&self) -> (PublicKey, TransferId) {
+        match self {
+            Self::Submission(transfer) => {
+                (transfer.to_ref().get_sender(), transfer.to_ref().get_id())
+            }
+            Self::Receipt(sender, id) => (*sender, *id),
+        }
+    }
 }
 
 struct Request {
@@ -53,12 +66,24 @@ impl Lookups {
             requests: requests.clone(),
             health,
         };
+        let archive_requests = spawn_archive_threads(supervisor, reader)?;
         let reader = reader.clone();
         supervisor.spawn("lookup", ThreadClass::Background, move || {
             loop {
-                let (_, request) = requests.pop();
-                let answer = request.find_answer(&reader);
-                (request.respond)(answer);
+                let (client_index, request) = requests.pop();
+                if !request.wait_for_storage(&reader) {
+                    (request.respond)(Answer::Busy(BusyReason::RateLimited));
+                    continue;
+                }
+                let lookup = request.search_blocks(&reader);
+                match (&archive_requests, lookup) {
+                    (Some(queue), Lookup::Pruned | Lookup::Incomplete) => {
+                        if let Err(request) = queue.push_or_return(client_index, request) {
+                            (request.respond)(Answer::Busy(BusyReason::RateLimited));
+                        }
+                    }
+                    (_, lookup) => request.send_answer(lookup),
+                }
             }
         })?;
         Ok(lookups)
@@ -84,56 +109,90 @@ impl Lookups {
     }
 }
 
+fn spawn_archive_threads(
+    supervisor: &Supervisor,
+    reader: &Reader,
+) -> Result<Option<Arc<FairQueue<Request>>>> {
+    if reader.archive.is_none() {
+        return Ok(None);
+    }
+    let requests = Arc::new(FairQueue::<Request>::new(
+        Ticket::MAX_CLIENT_COUNT,
+        MAX_QUEUED_LOOKUPS_PER_CLIENT,
+    ));
+    for _ in 0..ARCHIVE_THREAD_COUNT {
+        let (requests, reader) = (requests.clone(), reader.clone());
+        supervisor.spawn("archive-lookup", ThreadClass::Background, move || {
+            loop {
+                let (_, request) = requests.pop();
+                if Instant::now() < request.deadline {
+                    let lookup = request.search_archive(&reader);
+                    request.send_answer(lookup);
+                } else {
+                    (request.respond)(Answer::Busy(BusyReason::RateLimited));
+                }
+            }
+        })?;
+    }
+    Ok(Some(requests))
+}
+
 impl Request {
-    fn find_answer(&self, reader: &Reader) -> Answer {
+    /// Returns whether every durable block is readable before the deadline.
+    fn wait_for_storage(&self, reader: &Reader) -> bool {
         while Instant::now() < self.deadline {
             if reader.blocks.get_height() >= self.state.durable_height {
-                return (self.read_answer(reader)).unwrap_or(Answer::Busy(BusyReason::Behind));
+                return true;
             }
             std::thread::sleep(STORAGE_POLL_INTERVAL);
         }
-        Answer::Busy(BusyReason::RateLimited)
+        false
     }
 
-    /// Returns `Answer::Pruned` if the lookup is incomplete although no gap can be repaired.
-    fn confirm_pruned(
-        &self,
-        reader: &Reader,
-        sender: &PublicKey,
-        id: &TransferId,
-    ) -> Option<Answer> {
-        let gaps = reader.blocks.get_missing();
-        if gaps.is_empty() || !gaps.iter().all(|gap| self.state.is_gap_pruned(gap)) {
-            return None;
+    /// An incomplete lookup counts as pruned if no gap can be repaired.
+    fn search_blocks(&self, reader: &Reader) -> Lookup {
+        let ((sender, id), gaps) = (self.query.get_key(), reader.blocks.get_missing());
+        // A repair or further damage may have changed the gaps during the search.
+        let is_permanent = || {
+            !gaps.is_empty()
+                && gaps.iter().all(|gap| self.state.is_gap_pruned(gap))
+                && reader.blocks.get_missing() == gaps
+        };
+        match reader.read(|blocks| blocks.find_transfer(&sender, &id)) {
+            Some(Lookup::Incomplete) if is_permanent() => Lookup::Pruned,
+            lookup => lookup.unwrap_or(Lookup::Incomplete),
         }
-        // A repair may have finished since the caller's lookup.
-        let lookup = reader.read(|blocks| blocks.find_transfer(sender, id))?;
-        (lookup == Lookup::Incomplete && reader.blocks.get_missing() == gaps)
-            .then_some(Answer::Pruned)
     }
 
-    /// Returns `None` if the stored blocks cannot tell.
-    fn read_answer(&self, reader: &Reader) -> Option<Answer> {
-        match &self.query {
-            Query::Submission(transfer) => match reader.read(|blocks| blocks.resolve(transfer))? {
-                Resolution::Receipt(receipt) => Some(Answer::Receipt(receipt)),
-                Resolution::Conflict(receipt) => Some(Answer::Conflict(receipt)),
-                Resolution::Expired => Some(Answer::Expired),
-                Resolution::Pruned => Some(Answer::Pruned),
-                Resolution::Unknown => {
-                    let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
-                    self.confirm_pruned(reader, &sender, &id)
-                }
+    fn search_archive(&self, reader: &Reader) -> Lookup {
+        let (sender, id) = self.query.get_key();
+        let search_from = |height| {
+            (reader.read(|blocks| blocks.find_transfer_from(&sender, &id, height)))
+                .unwrap_or(Lookup::Incomplete)
+        };
+        match reader.read_archive(|archive| archive.find_transfer(&sender, &id, search_from)) {
+            Some(Lookup::Pruned) => self.search_blocks(reader),
+            // The archive can be ahead of the stored blocks.
+            Some(Lookup::Pending) | None => Lookup::Incomplete,
+            Some(lookup) => lookup,
+        }
+    }
+
+    fn send_answer(self, lookup: Lookup) {
+        let answer = match (lookup, &self.query) {
+            (lookup, Query::Submission(transfer)) => match lookup.into_resolution(transfer) {
+                Resolution::Receipt(receipt) => Answer::Receipt(receipt),
+                Resolution::Conflict(receipt) => Answer::Conflict(receipt),
+                Resolution::Expired => Answer::Expired,
+                Resolution::Pruned => Answer::Pruned,
+                Resolution::Unknown => Answer::Busy(BusyReason::Behind),
             },
-            Query::Receipt(sender, id) => {
-                match reader.read(|blocks| blocks.find_transfer(sender, id))? {
-                    Lookup::Found(receipt) => Some(Answer::Receipt(receipt)),
-                    Lookup::Expired => Some(Answer::Expired),
-                    Lookup::Pruned => Some(Answer::Pruned),
-                    Lookup::Pending => self.state.is_ready.then_some(Answer::NotYetKnown),
-                    Lookup::Incomplete => self.confirm_pruned(reader, sender, id),
-                }
-            }
-        }
+            (Lookup::Found(receipt), _) => Answer::Receipt(receipt),
+            (Lookup::Expired, _) => Answer::Expired,
+            (Lookup::Pruned, _) => Answer::Pruned,
+            (Lookup::Pending, Query::Receipt(..)) if self.state.is_ready => Answer::NotYetKnown,
+            (Lookup::Pending | Lookup::Incomplete, _) => Answer::Busy(BusyReason::Behind),
+        };
+        (self.respond)(answer);
     }
 }

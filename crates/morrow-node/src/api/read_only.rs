@@ -110,10 +110,10 @@ impl Validator for ReadOnlyService {
         &self,
         _: Request<proto::GetStatusRequest>,
     ) -> RpcResult<proto::GetStatusResponse> {
-        let (log, blocks) = (self.state.get_log_state(), &self.state.reader.blocks);
+        let log = self.state.get_log_state();
         let configuration = self.state.get_configuration();
         let members = configuration.change.members.iter();
-        let gaps = blocks.get_missing();
+        let gaps = self.state.list_gaps();
         let gap_block_count: u64 = gaps.iter().map(|gap| gap.end().0 - gap.start().0 + 1).sum();
         Ok(Response::new(proto::GetStatusResponse {
             network_id: Bytes::copy_from_slice(&self.state.network.id.0),
@@ -124,7 +124,7 @@ impl Validator for ReadOnlyService {
             is_ready: log.is_ready,
             missing_block_count: gap_block_count.max((!log.is_ready).into()),
             is_whole: log.is_ready && gaps.is_empty(),
-            first_height: blocks.get_first_stored_height().0,
+            first_height: self.blocks.get_first_height().0,
             epoch: configuration.change.epoch,
             members: members.map(|member| member.id.0.into()).collect(),
             ..Default::default()

@@ -138,7 +138,7 @@ impl Validator for Service {
             missing_block_count: snapshot.count_missing_blocks(),
             is_whole: snapshot.get_incomplete_reason().is_none(),
             is_safe_to_stop: snapshot.get_unsafe_reason().is_none(),
-            first_height: self.0.metrics.first_height.get() as u64,
+            first_height: self.0.blocks.get_first_height().0,
             indexed_heights: (status.get_inventory(status.index))
                 .map_or_else(Bytes::new, |own| encode(&own.indexed).into()),
             mode: crate::metrics::get_variant_name(status.mode),

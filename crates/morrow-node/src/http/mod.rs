@@ -21,6 +21,7 @@ use tokio::net::TcpListener;
 pub use self::client::fetch_status_report;
 pub use self::report::Reporter;
 use crate::listener::accept_connections;
+use crate::metrics::ListenerMetrics;
 
 /// A connection serves one request, within this time.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,6 +53,10 @@ pub fn spawn_http(listener: TcpListener, reporter: Reporter) {
         .route("/safez", get(get_stop_safety))
         .route("/metrics", get(get_metrics))
         .with_state(reporter);
+    serve_routes(listener, routes, metrics);
+}
+
+pub fn serve_routes(listener: TcpListener, routes: Router, metrics: ListenerMetrics) {
     let serve = move |socket| {
         let connection = http1::Builder::new()
             .keep_alive(false)
@@ -123,7 +128,7 @@ async fn find_unsafe_wipe_reason(reporter: &Reporter) -> Option<String> {
     }
 }
 
-fn create_probe_response(success: &str, failure: Option<&str>) -> (StatusCode, String) {
+pub fn create_probe_response(success: &str, failure: Option<&str>) -> (StatusCode, String) {
     match failure {
         None => (StatusCode::OK, format!("{success}\n")),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
@@ -131,7 +136,11 @@ fn create_probe_response(success: &str, failure: Option<&str>) -> (StatusCode, S
 }
 
 async fn get_metrics(State(reporter): State<Arc<Reporter>>) -> impl IntoResponse {
-    match reporter.encode_metrics() {
+    create_metrics_response(reporter.encode_metrics())
+}
+
+pub fn create_metrics_response(text: prometheus::Result<String>) -> impl IntoResponse {
+    match text {
         Ok(text) => Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)),
         Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
     }

@@ -25,7 +25,7 @@ use morrow_types::{Genesis, ValidatorIndex};
 pub use self::hosts::{Host, read_hosts_file};
 pub use self::joiner::write_development_joiner;
 use crate::config::{ApiConfig, Config, HttpConfig, Limits, PeerConfig};
-use crate::storage;
+use crate::{ArchiveConfig, ArchiveUrl, storage};
 
 /// The name of the genesis file in a network directory.
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
@@ -76,6 +76,7 @@ pub struct NetworkLayout {
     base_port: u16,
     hosts: Vec<Host>,
     has_api_tls: bool,
+    archive_url: Option<ArchiveUrl>,
 }
 
 impl NetworkLayout {
@@ -97,7 +98,16 @@ impl NetworkLayout {
             base_port,
             hosts,
             has_api_tls,
+            archive_url: None,
         })
+    }
+
+    /// Gives each validator a prefix of its own below `archive_url`.
+    pub fn with_archive_url(self, archive_url: Option<ArchiveUrl>) -> Self {
+        Self {
+            archive_url,
+            ..self
+        }
     }
 
     /// Returns the configuration of validator `index`, for use in its own subdirectory.
@@ -131,6 +141,8 @@ impl NetworkLayout {
                     .collect(),
             },
             sealing: None,
+            archive: (self.archive_url.as_ref())
+                .map(|url| ArchiveConfig::new(url.join(&format!("validator-{index}")))),
             limits: Limits::default(),
         }
     }
@@ -170,11 +182,15 @@ impl NetworkLayout {
     }
 
     /// Writes `nodes.json` and, with hosts, development TLS credentials for the API of every
-    /// validator and for one client.
+    /// validator and for one client. It also creates the directories of `file` archives.
     pub fn write_client_files(&self, directory: &Path) -> Result<()> {
         if self.has_api_tls {
             credentials::write_credentials(directory, &self.hosts)
                 .context("cannot create the development TLS credentials")?;
+        }
+        let archives = (0..self.hosts.len()).filter_map(|index| self.create_config(index).archive);
+        for directory in archives.filter_map(|it| it.url.to_directory()) {
+            create_directory(&directory, 0o700)?;
         }
         let nodes = (0..self.hosts.len()).map(|index| self.create_node(index));
         let text = serde_json::to_string_pretty(&NodeList::new(nodes.collect()))? + "\n";

@@ -24,6 +24,7 @@ enum Request {
         position: u32,
     },
     SenderSummaries,
+    History,
     Snapshot,
 }
 
@@ -50,6 +51,7 @@ impl OpenRequests {
             Message::GetAncestors { view, .. } => Request::Ancestors(view),
             Message::GetBlock { height, position } => Request::Chunk { height, position },
             Message::GetSenderSummaries(_) => Request::SenderSummaries,
+            Message::GetHistory { .. } => Request::History,
             Message::GetReports => Request::Snapshot,
             _ => return,
         };
@@ -74,6 +76,7 @@ impl OpenRequests {
                 (Request::Chunk { height, position }, 0)
             }
             Message::SenderSummaries(_) => (Request::SenderSummaries, 0),
+            Message::History(_) => (Request::History, 0),
             // The peer can cause this request, by skipping a message number.
             Message::ReportSnapshot(_) => (Request::Snapshot, 1),
             _ => return 1,

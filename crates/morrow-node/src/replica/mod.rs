@@ -1,6 +1,7 @@
 //! An observer's copy of the log: a validator's storage and read API, with no keys, peers or
 //! machine. The caller verifies the blocks and passes them to a [`BlockSink`].
 
+mod http;
 mod sink;
 mod state;
 
@@ -15,7 +16,9 @@ use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
 use morrow_service::sockets::bind_listener;
 use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
-use morrow_types::{Configuration, Genesis, KeyOrigin, Network, ValidatorIndex, View};
+use morrow_types::{
+    Configuration, Genesis, Height, KeyOrigin, LogVerifier, Network, ValidatorIndex, View,
+};
 use tokio::sync::mpsc;
 
 pub use self::sink::BlockSink;
@@ -28,10 +31,21 @@ use crate::metrics::Metrics;
 use crate::node::create_api_runtime;
 use crate::storage::{Reader, log_damage, recover_records};
 use crate::threads::{Supervisor, ThreadClass};
-use crate::{ApiConfig, Limits};
+use crate::{ApiConfig, ArchiveConfig, BlockSources, Limits, OpenArchive};
 
 /// The owner in the headers of an observer's files, so that no validator opens them.
 const OBSERVER_OWNER: ValidatorIndex = ValidatorIndex(u16::MAX);
+
+/// What a [`Replica`] keeps, and where.
+#[derive(Clone, Debug, Default)]
+pub struct ReplicaOptions {
+    /// The stopped validator that owns the directory.
+    pub validator: Option<ValidatorIndex>,
+    /// Older blocks are deleted. `None` keeps all.
+    pub retention_ms: Option<u64>,
+    /// The object store that keeps all blocks.
+    pub archive: Option<ArchiveConfig>,
+}
 
 /// An open data directory, with the threads that write and check it.
 pub struct Replica {
@@ -43,6 +57,7 @@ pub struct Replica {
     pub damaged_segments: Vec<String>,
     state: Arc<ReplicaState>,
     supervisor: Supervisor,
+    archive: Option<OpenArchive>,
 }
 
 /// A running read API.
@@ -52,17 +67,17 @@ pub struct ReplicaApi {
 }
 
 impl Replica {
-    /// Opens an observer's `directory`, or that of the stopped `validator`. The receiver yields the
+    /// Opens an observer's `directory`, or that of a stopped validator. The receiver yields the
     /// first failure of a thread.
     pub fn open(
         directory: &Path,
         genesis: &Genesis,
-        validator: Option<ValidatorIndex>,
+        settings: &ReplicaOptions,
     ) -> Result<(Self, mpsc::Receiver<anyhow::Error>)> {
         let network = genesis.to_network();
         let (disk, owner) = (
             Arc::new(FileDisk::open(directory)?),
-            validator.unwrap_or(OBSERVER_OWNER),
+            settings.validator.unwrap_or(OBSERVER_OWNER),
         );
         let verifier = genesis.create_verifier()?;
         let abandoned = enter_generation(disk.clone(), genesis, &verifier, owner)
@@ -73,7 +88,25 @@ impl Replica {
                 "the generation has withdrawn stored blocks; moved them to this file"
             );
         }
-        let mut opened = morrow_storage::open(disk, &network, owner, Options::default())
+        let archive = (settings
+            .archive
+            .as_ref()
+            .map(|it| OpenArchive::open(it, genesis)))
+        .transpose()?;
+        let mut options = Options {
+            retention_ms: settings.retention_ms,
+            has_sender_indexer: true,
+            ..Options::default()
+        };
+        if let Some(archive) = &archive {
+            // The store's client blocks, which the caller's runtime does not permit.
+            let prepare = || archive.prepare_directory(disk.clone(), &network, options);
+            options.archive = Some(
+                std::thread::scope(|scope| scope.spawn(prepare).join())
+                    .map_err(|_| anyhow!("the upload has panicked"))??,
+            );
+        }
+        let mut opened = morrow_storage::open(disk, &network, owner, options)
             .map_err(|error| match error {
                 StorageError::WrongValidator {
                     actual: OBSERVER_OWNER,
@@ -89,6 +122,7 @@ impl Replica {
         recover_records(&mut opened, genesis)?;
         let reader = Reader {
             blocks: opened.reader.clone(),
+            archive: archive.as_ref().map(|it| it.archive.clone()),
             inputs: InputSender::disconnected(),
             metrics: Arc::new(Metrics::new()?),
             monitor: Default::default(),
@@ -115,6 +149,9 @@ impl Replica {
         supervisor.spawn("sender-index", ThreadClass::Background, move || {
             indexer.index_senders(|_| ())
         })?;
+        if let Some(archive) = &archive {
+            archive.spawn_uploader(&supervisor, reader.clone())?;
+        }
         let scrub = move || reader.scrub_blocks(Limits::default().scrub_mib_per_second);
         supervisor.spawn("scrub", ThreadClass::Background, scrub)?;
         let replica = Self {
@@ -123,6 +160,7 @@ impl Replica {
             damaged_segments: opened.report.damaged_segments,
             state,
             supervisor,
+            archive,
         };
         Ok((replica, failures))
     }
@@ -144,6 +182,31 @@ impl Replica {
             config,
             authenticator,
         })
+    }
+
+    /// Starts to scrub the archive, if this replica uploads to one, and to repair it from `sources`.
+    pub fn repair_archive(
+        &self,
+        verifier: Arc<LogVerifier>,
+        sources: Box<dyn BlockSources>,
+    ) -> Result<()> {
+        let reader = self.state.reader.clone();
+        (self.archive.as_ref()).map_or(Ok(()), |it| {
+            it.spawn_repairer(&self.supervisor, reader, verifier, sources)
+        })
+    }
+
+    /// Returns the highest archived height, or 0, after the first attempt to read the archive.
+    pub async fn wait_for_archive(&self) -> Height {
+        if let Some(archive) = &self.archive {
+            archive.first_attempt.wait().await;
+        }
+        self.blocks.get_archived_height()
+    }
+
+    /// Returns the heights that must be fetched, below the highest stored one.
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
+        self.state.list_gaps()
     }
 
     /// Watches for stalled reads, and logs each change of readiness, without end.
@@ -183,7 +246,7 @@ impl Replica {
 
     /// Records that no source has the blocks of `gaps`. Lookups that depend on them then answer
     /// `pruned` instead of `busy`. An earlier mark stays if its gap is unchanged.
-    pub fn mark_gaps_unavailable(&self, gaps: &[RangeInclusive<morrow_types::Height>]) {
+    pub fn mark_gaps_unavailable(&self, gaps: &[RangeInclusive<Height>]) {
         let mut missing = self.blocks.get_missing();
         let mut marked_gaps = self.state.unavailable_gaps.lock();
         missing.retain(|gap| gaps.contains(gap) || marked_gaps.contains(gap));
@@ -191,7 +254,7 @@ impl Replica {
     }
 
     /// Records a height that the sources have reached. The replica is not ready below it.
-    pub fn set_source_height(&self, height: morrow_types::Height) {
+    pub fn set_source_height(&self, height: Height) {
         *self.state.source_height.lock() = height;
     }
 

@@ -55,6 +55,15 @@ impl ReplicaState {
         }
     }
 
+    /// Returns the missing heights, except the gaps that retention will prune because the archive has them.
+    pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
+        let blocks = &self.reader.blocks;
+        let mut gaps = blocks.get_missing();
+        let archived_end = blocks.find_archived_gap_end();
+        gaps.retain(|gap| Some(*gap.end()) > archived_end);
+        gaps
+    }
+
     pub fn get_configuration(&self) -> Arc<Configuration> {
         self.membership.lock().configuration.clone()
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use morrow_archive::Archive;
 use morrow_core::Input;
 use morrow_storage::{
     BlockReader, ScrubCursor, SenderIndexer, SenderScrubCursor, SpaceLevel, StorageError,
@@ -35,6 +36,7 @@ const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(3_600);
 #[derive(Clone)]
 pub struct Reader {
     pub blocks: BlockReader,
+    pub archive: Option<Arc<Archive>>,
     pub inputs: InputSender,
     pub metrics: Arc<Metrics>,
     pub monitor: ReadMonitor,
@@ -51,7 +53,7 @@ impl Reader {
         self.report_failure(self.monitor.track_read(|| operation(&self.blocks)))
     }
 
-    fn report_damage(&self, height: Height) {
+    pub fn report_damage(&self, height: Height) {
         self.metrics.damaged_reads.inc();
         if let Some(digest) = self.blocks.read_required_digest(height) {
             self.inputs.send(Input::RequiredDigest(height, digest));

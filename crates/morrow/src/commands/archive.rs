@@ -19,7 +19,7 @@ use crate::client::connection::load_network;
 use crate::client::result::{TransferResult, write_receipt_file};
 use crate::output::{UsageError, print_json, print_line};
 
-/// Export blocks to a file that verifies offline, and read such files
+/// Export blocks to a file that verifies offline, and read or upload such files
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -32,6 +32,7 @@ enum Command {
     Verify(VerifyArguments),
     Receipt(ReceiptArguments),
     Stream(StreamArguments),
+    Upload(super::archive_upload::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -139,6 +140,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Verify(arguments) => verify_file(arguments),
         Command::Receipt(arguments) => find_receipt(arguments),
         Command::Stream(arguments) => stream_blocks(arguments),
+        Command::Upload(arguments) => super::archive_upload::run(arguments),
     }
 }
 

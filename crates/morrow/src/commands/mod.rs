@@ -1,6 +1,7 @@
 //! One module per subcommand.
 
 pub mod archive;
+mod archive_upload;
 #[cfg(feature = "simulation")]
 pub mod attack;
 pub mod bench;

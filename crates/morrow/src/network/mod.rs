@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::value_parser;
 use morrow_crypto::Bls;
 use morrow_keys::ValidatorKeys;
-use morrow_node::{NetworkLayout, read_hosts_file};
+use morrow_node::{ArchiveUrl, NetworkLayout, read_hosts_file};
 use morrow_types::{
     Genesis, LaneSettings, MAX_VALIDATORS, MIN_VALIDATORS, Parameters, Thresholds,
     get_default_quorum,
@@ -34,6 +34,9 @@ pub struct NetworkArguments {
     /// One host name or IP address per line and validator. The API then uses mutual TLS
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
+    /// Upload every block to s3://BUCKET/PREFIX or file:///DIRECTORY, with a prefix for each validator
+    #[arg(long, value_name = "URL")]
+    pub archive_url: Option<ArchiveUrl>,
     #[command(flatten)]
     pub parameters: ParameterArguments,
 }
@@ -130,6 +133,7 @@ impl NetworkArguments {
         let hosts = self.hosts.as_deref().map(read_hosts_file).transpose()?;
         let base_port = self.base_port.unwrap_or(DEFAULT_BASE_PORT);
         NetworkLayout::new(self.get_validator_count(), base_port, hosts)
+            .map(|layout| layout.with_archive_url(self.archive_url.clone()))
             .map_err(|error| UsageError(error.to_string()).into())
     }
 

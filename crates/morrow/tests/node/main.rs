@@ -23,6 +23,7 @@ mod largest_block;
 #[cfg(feature = "simulation")]
 mod leadership;
 mod load;
+mod object_store;
 mod observer;
 mod payments;
 mod peer_connections;

@@ -17,6 +17,9 @@ pub struct AccessArguments {
     /// Where clients connect. Any address but loopback requires --server-certificate
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
     listen: Option<SocketAddr>,
+    /// Where to serve /healthz, /readyz and /metrics, without authentication
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    pub http_listen: Option<SocketAddr>,
     /// A local user that may connect, besides the observer's own and root. Without this flag, a
     /// development network admits every user
     #[arg(

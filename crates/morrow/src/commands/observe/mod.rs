@@ -1,6 +1,7 @@
 //! `morrow observe`.
 
 mod access;
+mod history;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use morrow_service::signals::{ReloadSignal, run_interruptible_start, wait_for_cl
 use morrow_types::{Height, ValidatorIndex};
 
 use self::access::AccessArguments;
+use self::history::HistoryArguments;
 use crate::client::connection::ConnectionArguments;
 use crate::client::run_async;
 use crate::output::print_line;
@@ -21,7 +23,7 @@ use crate::output::print_line;
 /// Store the log without keys, and serve the read calls of the gRPC API
 ///
 /// Every block is verified before it is stored, so a source can only delay an observer. Sources are
-/// validators or other observers. Nothing is pruned. SIGTERM or SIGINT stops it, and SIGHUP reloads
+/// validators or other observers.  SIGTERM or SIGINT stops it, and SIGHUP reloads
 /// its node list and all certificates.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,6 +46,8 @@ pub struct Arguments {
     #[arg(long, hide = true)]
     stop_on_closed_input: bool,
     #[command(flatten)]
+    history: HistoryArguments,
+    #[command(flatten)]
     access: AccessArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
@@ -58,13 +62,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.connection.nodes.get_connectors()?,
     );
     crate::allocator::shorten_purge_delay();
-    let validator = arguments.fill_validator.map(ValidatorIndex);
+    let options = (arguments.history).create_options(arguments.fill_validator.map(ValidatorIndex));
     let arguments = Arc::new(arguments);
     let observe = async {
         let reload_signal = ReloadSignal::install_handler()?;
-        let open = async { Replica::open(&arguments.data_directory, &genesis, validator) };
+        let open = async { Replica::open(&arguments.data_directory, &genesis, &options) };
         let ((replica, mut failures), mut stop_signal) =
             run_interruptible_start(arguments.to_height.is_some().into(), open).await?;
+        if let Some(address) = arguments.access.http_listen {
+            replica.serve_http(address)?;
+        }
         let mut api = None;
         if let Some(config) = api_config {
             let (address, height) = (config.listen, replica.blocks.get_height().0);
@@ -76,6 +83,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             tracing::info!(network_id = %network.id, height, api = %address, "observer started");
         }
         let observer = Arc::new(Observer::new(replica, network, verifier.into(), sources)?);
+        observer.repair_archive()?;
         let reload = {
             let (observer, arguments) = (observer.clone(), arguments.clone());
             move || reload_files(&observer, api.as_ref(), &arguments)

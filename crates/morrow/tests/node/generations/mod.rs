@@ -18,7 +18,7 @@ impl TestNetwork {
         self.start_validators(0..VALIDATOR_COUNT);
     }
 
-    fn stop_founders(&mut self, signal: Signal) {
+    pub fn stop_founders(&mut self, signal: Signal) {
         for index in 0..VALIDATOR_COUNT {
             self.stop_validator(index, signal);
         }

@@ -1,138 +1,22 @@
-//! A file of consecutive blocks that verifies offline, from genesis alone.
-//!
-//! `magic (8) | version (4) | network (32) | first height (8) | last height (8)`, then in version 3
-//! a count (4) and each [`Handover`] after its length (4), then each [`BlockChunk`] after its length
-//! (4), then from version 2 the file offset (8) of each block.
-//! It has no checksum: certificates cover the handovers and the blocks, which determine the offsets.
+//! Reads an archive of any version.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use morrow_crypto::Digest;
 use morrow_types::{
-    BlockChunk, Channel, EpochRecord, Handover, Height, LogVerifier, Network, encode,
-    get_index_epoch, hash_lane_indexes,
+    BlockChunk, Handover, Height, LogPosition, LogVerifier, Network, get_index_epoch,
+    hash_lane_indexes,
 };
 
-use crate::manifest::Manifest;
-use crate::permanent_log::read_records;
-use crate::{BlockReader, StorageError};
-
-/// The latest version of an archive. This build reads all earlier ones.
-pub const ARCHIVE_FORMAT_VERSION: u32 = 3;
-/// The first version with an index, and the last without handovers.
-const INDEXED_FORMAT_VERSION: u32 = 2;
-
-const MAGIC: [u8; 8] = *b"MORROWAR";
-const HEADER_BYTES: u64 = 60;
-const LENGTH_BYTES: u64 = 4;
-const OFFSET_BYTES: u64 = 8;
-
-/// A reason why an archive cannot be written or is not valid.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum ArchiveError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-    #[error("the range from height {first} to height {last} is empty or starts below 1")]
-    InvalidRange { first: Height, last: Height },
-    #[error("the block at height {0} is missing or pruned")]
-    Unavailable(Height),
-    #[error("retention has pruned the block at height {0} during the export")]
-    Pruned(Height),
-    #[error("the file is not a Morrow archive")]
-    NotAnArchive,
-    #[error(
-        "the archive has format version {0}; this build reads versions 1 to {ARCHIVE_FORMAT_VERSION}"
-    )]
-    UnsupportedVersion(u32),
-    #[error("the archive belongs to network {actual}, expected {expected}")]
-    WrongNetwork { actual: Digest, expected: Digest },
-    #[error("the archive ends before the block at height {0} is complete")]
-    Truncated(Height),
-    #[error("a chunk of the block at height {0} is malformed or out of order")]
-    InvalidChunk(Height),
-    #[error("a handover of the archive is malformed or is not certified")]
-    InvalidHandover,
-    #[error("the index of the archive is cut off or has a wrong offset for height {0}")]
-    InvalidIndex(Height),
-    #[error("the archive has bytes after its last block, height {0}")]
-    TrailingBytes(Height),
-}
-
-/// Writes the blocks at `heights` to `output`, after the handovers up to the last of them.
-pub fn export_archive(
-    reader: &BlockReader,
-    heights: RangeInclusive<Height>,
-    mut output: impl Write,
-) -> Result<(), ArchiveError> {
-    let (first, last) = heights.into_inner();
-    check_range(first, last)?;
-    let network = reader.store.network.id;
-    let handovers = list_handovers(reader, last)?;
-    output.write_all(&encode(&(
-        MAGIC,
-        ARCHIVE_FORMAT_VERSION,
-        network,
-        first,
-        last,
-    )))?;
-    output.write_all(&(handovers.len() as u32).to_le_bytes())?;
-    let (mut index, mut offset) = (Vec::new(), HEADER_BYTES + LENGTH_BYTES);
-    for handover in handovers.values() {
-        offset += write_entry(&mut output, handover)?;
-    }
-    for height in (first.0..=last.0).map(Height) {
-        index.extend(offset.to_le_bytes());
-        let mut position = 0;
-        loop {
-            let chunk = reader.read_chunk(height, position);
-            // The reader's catalog does not follow a validator that runs in another process.
-            if chunk.is_err()
-                && Manifest::read(&reader.store.directory)?
-                    .is_some_and(|it| it.first_height > height.0)
-            {
-                return Err(ArchiveError::Pruned(height));
-            }
-            let chunk = chunk?.ok_or(ArchiveError::Unavailable(height))?;
-            offset += write_entry(&mut output, &chunk)?;
-            position += chunk.transfers.len() as u32;
-            if position >= chunk.certified.header.transfer_count {
-                break;
-            }
-        }
-    }
-    output.write_all(&index)?;
-    Ok(output.flush()?)
-}
-
-/// Returns the stored handovers whose blocks are at most at `last_height`, by epoch.
-fn list_handovers(
-    reader: &BlockReader,
-    last_height: Height,
-) -> Result<BTreeMap<u64, Arc<Handover>>, StorageError> {
-    let mut handovers = BTreeMap::new();
-    for record in read_records(&reader.store.directory)? {
-        if let EpochRecord::Handover(handover) = record
-            && handover.certified.header.height <= last_height
-        {
-            handovers.insert(handover.get_epoch(), handover);
-        }
-    }
-    Ok(handovers)
-}
-
-/// Writes `value` after its length, and returns the number of bytes written.
-fn write_entry(output: &mut impl Write, value: &impl BorshSerialize) -> io::Result<u64> {
-    let length = borsh::object_length(value)? as u32;
-    borsh::to_writer(output, &(length, value))?;
-    Ok(LENGTH_BYTES + u64::from(length))
-}
+use super::frame::{ArchiveFrame, MAX_FRAME_BYTES};
+use super::{
+    ARCHIVE_FORMAT_VERSION, ArchiveError, HEADER_BYTES, INDEXED_FORMAT_VERSION, LENGTH_BYTES,
+    MAGIC, OFFSET_BYTES, UNCOMPRESSED_FORMAT_VERSION, check_range,
+};
 
 /// Decodes an archive into chunks, which the caller must verify as it would a peer's.
 pub struct ArchiveReader<R> {
@@ -143,13 +27,16 @@ pub struct ArchiveReader<R> {
     epochs: BTreeSet<u64>,
     /// The height and position of the next chunk, or `None` after the last block.
     next: Option<(Height, u32)>,
-    /// The file offset of the next chunk.
+    /// The file offset of the next entry.
     offset: u64,
     /// The file offsets of the blocks that were read. The index must agree with them.
     block_offsets: BTreeMap<Height, u64>,
     has_index: bool,
     has_handover_list: bool,
     is_at_end: bool,
+    is_compressed: bool,
+    /// The latest frame, with its file offset.
+    frame: Option<(ArchiveFrame, u64)>,
 }
 
 impl<R: Read> ArchiveReader<R> {
@@ -174,10 +61,10 @@ impl<R: Read> ArchiveReader<R> {
             let count = read_bytes(&mut input, LENGTH_BYTES, ArchiveError::Truncated(first))?;
             offset += LENGTH_BYTES;
             for _ in 0..u32::try_from_slice(&count)? {
-                let (handover, byte_count) =
-                    read_entry(&mut input, first, || ArchiveError::InvalidHandover)?;
-                handovers.push(handover);
-                offset += byte_count;
+                let bytes = read_entry(&mut input, first, ArchiveError::InvalidHandover)?;
+                handovers
+                    .push(borsh::from_slice(&bytes).map_err(|_| ArchiveError::InvalidHandover)?);
+                offset += LENGTH_BYTES + bytes.len() as u64;
             }
         }
         Ok(Self {
@@ -191,6 +78,8 @@ impl<R: Read> ArchiveReader<R> {
             has_index: version >= INDEXED_FORMAT_VERSION,
             has_handover_list: version > INDEXED_FORMAT_VERSION,
             is_at_end: false,
+            is_compressed: version > UNCOMPRESSED_FORMAT_VERSION,
+            frame: None,
         })
     }
 
@@ -241,13 +130,10 @@ impl<R: Read> ArchiveReader<R> {
             }
             return Ok(None);
         };
+        let (chunk, offset) = self.decode_chunk(LogPosition { height, position })?;
         if position == 0 {
-            self.block_offsets.insert(height, self.offset);
+            self.block_offsets.insert(height, offset);
         }
-        let (chunk, byte_count): (BlockChunk, _) = read_entry(&mut self.input, height, || {
-            ArchiveError::InvalidChunk(height)
-        })?;
-        self.offset += byte_count;
         let header = &chunk.certified.header;
         if (header.height, chunk.first_position) != (height, position)
             || hash_lane_indexes(&chunk.lane_indexes) != header.lanes_digest
@@ -265,6 +151,25 @@ impl<R: Read> ArchiveReader<R> {
             false => (height < last_height).then(|| (height.plus(1), 0)),
         };
         Ok(Some(chunk))
+    }
+
+    /// Returns the chunk that should begin at `start`, and the file offset of its entry.
+    fn decode_chunk(&mut self, start: LogPosition) -> Result<(BlockChunk, u64), ArchiveError> {
+        if let Some((frame, offset)) = &self.frame
+            && let Some(chunk) = frame.get_chunk(start)
+        {
+            return Ok((chunk, *offset));
+        }
+        let (offset, create_error) = (self.offset, || ArchiveError::InvalidChunk(start.height));
+        let bytes = read_entry(&mut self.input, start.height, create_error())?;
+        self.offset += LENGTH_BYTES + bytes.len() as u64;
+        let chunk = if self.is_compressed {
+            self.frame = ArchiveFrame::decode(&bytes).map(|frame| (frame, offset));
+            self.frame.as_ref().and_then(|(it, _)| it.get_chunk(start))
+        } else {
+            borsh::from_slice(&bytes).ok()
+        };
+        Ok((chunk.ok_or_else(create_error)?, offset))
     }
 
     /// Reads what follows the last block.
@@ -313,6 +218,7 @@ impl<R: Read + Seek> ArchiveReader<R> {
         };
         self.offset = self.input.seek(SeekFrom::Start(offset))?;
         (self.next, self.is_at_end) = (Some((start_height, 0)), false);
+        self.frame = None;
         while self
             .next
             .is_some_and(|(next_height, _)| next_height < height)
@@ -336,27 +242,18 @@ impl<R: Read + Seek> ArchiveReader<R> {
     }
 }
 
-fn check_range(first: Height, last: Height) -> Result<(), ArchiveError> {
-    if Height(1) <= first && first <= last {
-        return Ok(());
-    }
-    Err(ArchiveError::InvalidRange { first, last })
-}
-
-/// Reads a value that the block at `height` needs, and also returns the number of bytes read.
-fn read_entry<T: BorshDeserialize>(
+/// Reads an entry that the block at `height` needs.
+fn read_entry(
     input: &mut impl Read,
     height: Height,
-    create_error: impl Fn() -> ArchiveError,
-) -> Result<(T, u64), ArchiveError> {
+    length_error: ArchiveError,
+) -> Result<Vec<u8>, ArchiveError> {
     let length = read_bytes(input, LENGTH_BYTES, ArchiveError::Truncated(height))?;
     let length = u64::from(u32::try_from_slice(&length)?);
-    if length > Channel::Bulk.get_max_message_bytes() as u64 {
-        return Err(create_error());
+    if length > MAX_FRAME_BYTES as u64 {
+        return Err(length_error);
     }
-    let bytes = read_bytes(input, length, ArchiveError::Truncated(height))?;
-    let value = T::try_from_slice(&bytes).map_err(|_| create_error())?;
-    Ok((value, LENGTH_BYTES + length))
+    read_bytes(input, length, ArchiveError::Truncated(height))
 }
 
 fn read_bytes(

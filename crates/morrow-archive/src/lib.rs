@@ -1,0 +1,30 @@
+//! A node's history in an [`ObjectStore`], which may be slow, and may lose or alter objects.
+//!
+//! No certificate proves an absence, so the uploader signs a catalog, whose digests cover every byte
+//! that an answer depends on. The crate has no thread, clock or socket. `docs/archive.md` has the layout.
+
+mod archive;
+mod builder;
+mod catalog;
+mod error;
+mod index;
+mod listing;
+mod lookup;
+#[cfg(feature = "simulation")]
+mod memory;
+mod publisher;
+mod record;
+mod repair;
+mod scrub;
+mod store;
+mod summary;
+mod uploader;
+
+pub use archive::{Archive, ArchiveOptions};
+pub use error::StoreError;
+#[cfg(feature = "simulation")]
+pub use memory::{MemoryStore, StoreFault};
+pub use publisher::Publisher;
+pub use scrub::ScrubCursor;
+pub use store::ObjectStore;
+pub use uploader::Uploader;

@@ -1,0 +1,118 @@
+//! Uploads the stored blocks, and lets retention prune them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use morrow_storage::BlockReader;
+use morrow_types::{Height, LogPosition};
+
+use crate::builder::{EncodedObject, ObjectBuilder};
+use crate::error::{Result, ignore_damage};
+use crate::{Archive, Publisher};
+
+/// Uploads the blocks of one data directory, the lowest first.
+pub struct Uploader {
+    publisher: Arc<Publisher>,
+    blocks: BlockReader,
+    builder: Option<ObjectBuilder>,
+    /// Kept until its upload succeeds, so that an outage costs no further compression.
+    pending: Option<EncodedObject>,
+}
+
+impl Uploader {
+    /// Sends no request.
+    pub fn new(publisher: Arc<Publisher>, blocks: BlockReader) -> Self {
+        Self {
+            publisher,
+            blocks,
+            builder: None,
+            pending: None,
+        }
+    }
+
+    /// Compresses the new blocks, and uploads one object if it is complete or `is_final` is set. Returns
+    /// whether it has uploaded one. [`Archive::update_archived_heights`] must have succeeded before.
+    pub fn upload_object(&mut self, is_final: bool) -> Result<bool> {
+        let archive = self.publisher.archive.clone();
+        if self.pending.is_none()
+            && (self.add_new_blocks(is_final)? || is_final)
+            && let Some(builder) = self.builder.take()
+        {
+            self.pending =
+                Some(builder.encode_object(&archive.network, &self.blocks.read_handovers()?)?);
+        }
+        let Some(object) = &self.pending else {
+            return Ok(false);
+        };
+        self.publisher.publish_object(object)?;
+        self.pending = None;
+        self.blocks
+            .set_archived_heights(archive.get_intact_heights()?);
+        Ok(true)
+    }
+
+    /// Returns whether the object is complete.
+    fn add_new_blocks(&mut self, is_final: bool) -> Result<bool> {
+        let archive = &self.publisher.archive;
+        // Half of the duplicate window, so a wiped validator needs nothing older from its peers.
+        let parameters = archive.network.parameters;
+        let max_block_count = parameters.transfer_lifetime_ms / parameters.block_interval_ms / 2;
+        let (intact, last_height) = (archive.get_intact_heights()?, self.blocks.get_height().0);
+        // A validator fetches blocks downward, which must not give each an object of its own.
+        let can_start = |heights: &Range<u64>| {
+            is_final
+                || heights.start
+                    <= self
+                        .blocks
+                        .get_first_height()
+                        .0
+                        .max(archive.options.first_height)
+                || intact.contains(&(heights.start - 1))
+                || heights.end - heights.start >= max_block_count
+        };
+        let mut unarchived = self.blocks.list_unarchived_heights().into_iter();
+        let heights = match self.builder.as_ref().map(|it| it.get_heights().end) {
+            Some(next) => {
+                next..unarchived
+                    .find(|it| it.contains(&next))
+                    .map_or(next, |it| it.end)
+            }
+            None => unarchived.find(can_start).unwrap_or_default(),
+        };
+        for height in heights.clone() {
+            let Some(chunks) = self.blocks.read_chunks(Height(height))? else {
+                return Ok(true);
+            };
+            let builder = ObjectBuilder::add_block(&mut self.builder, &chunks)?;
+            if builder.is_full(archive)
+                || height + 1 - builder.get_heights().start >= max_block_count
+            {
+                return Ok(true);
+            }
+        }
+        Ok(heights.end <= last_height)
+    }
+}
+
+impl Archive {
+    /// Reads the coverage, and lets the retention of `blocks` prune what is intact. It fails if the
+    /// highest block that both have differs, and so any below it may.
+    pub fn update_archived_heights(&self, blocks: &BlockReader) -> Result<()> {
+        self.load_coverage()?;
+        let end_height = self.get_covered_heights()?.last().map_or(0, |it| it.end);
+        let height = blocks.find_held_height(Height(end_height).minus(1));
+        if self.get_covered_heights()?.contains(&height.0)
+            && let Some(stored) = blocks.read_header(height)?
+            && let Some(object) = ignore_damage(self.find_object(height.0))?
+            && object.entry.last_digest != stored.header.compute_digest()
+            && let Some(Some(chunk)) =
+                ignore_damage(self.read_chunk(LogPosition::from_height(height)))?
+            && chunk.certified.header != stored.header
+        {
+            blocks.set_archived_heights([]);
+            return Err(self.report_fork(height.0));
+        }
+        blocks.set_archived_heights(self.get_intact_heights()?);
+        Ok(())
+    }
+}

@@ -1,0 +1,10 @@
+//! The archive over a store in memory. A data directory that never prunes gives the expected answers.
+
+mod age;
+#[allow(dead_code)]
+#[path = "../../../morrow-storage/tests/storage/chain.rs"]
+mod chain;
+mod faults;
+mod format;
+mod support;
+mod trust;

@@ -1,0 +1,98 @@
+//! The threads and the object store around `morrow-archive`. No vote or receipt waits for them.
+
+mod config;
+mod peer_server;
+mod peer_source;
+mod remote;
+mod repair;
+mod upload;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use morrow_archive::{Archive, ArchiveOptions, Publisher, StoreError};
+use morrow_storage::ArchiveLink;
+use morrow_types::{Genesis, Height};
+use tokio::sync::SetOnce;
+
+pub use self::config::{ArchiveConfig, ArchiveUrl};
+pub use self::peer_server::HistoryServer;
+pub use self::peer_source::{HistoryInbox, PeerSources};
+pub use self::remote::RemoteStore;
+pub use self::repair::{BlockSources, ChunkStream};
+use crate::storage::Reader;
+
+/// A node's archive.
+#[derive(Clone)]
+pub struct OpenArchive {
+    /// Reads the archive.
+    pub archive: Arc<Archive>,
+    /// `None` if another node uploads.
+    pub publisher: Option<Arc<Publisher>>,
+    link: ArchiveLink,
+    /// Set once the uploader has read the coverage, or has failed to.
+    pub(crate) first_attempt: Arc<SetOnce<()>>,
+}
+
+impl OpenArchive {
+    /// Creates the key file if it is missing. It sends no request, so an absent store delays no start.
+    pub fn open(config: &ArchiveConfig, genesis: &Genesis) -> Result<Self> {
+        let store = Arc::new(RemoteStore::new(&config.url)?);
+        let (signer, key) = config.load_key()?;
+        let first_height = config.first_height.map_or(1, u64::from);
+        let options = ArchiveOptions {
+            first_height,
+            ..ArchiveOptions::default()
+        };
+        let (network, table) = (genesis.to_network(), genesis.to_trust_table()?);
+        let archive = Arc::new(Archive::new(store, network, &table, signer, options));
+        tracing::info!(url = %config.url, %signer, "using an archive");
+        Ok(Self {
+            publisher: key.map(|key| Arc::new(Publisher::new(archive.clone(), key))),
+            archive,
+            first_attempt: Arc::default(),
+            link: ArchiveLink {
+                store_id: config.url.compute_store_id(),
+                first_height,
+            },
+        })
+    }
+}
+
+impl Reader {
+    /// Runs `operation`, which may block for seconds. Returns `None` if it fails or there is no archive.
+    pub fn read_archive<T>(
+        &self,
+        operation: impl FnOnce(&Archive) -> Result<T, StoreError>,
+    ) -> Option<T> {
+        let result = operation(self.archive.as_ref()?);
+        // The archive's own threads log the cause, at a limited rate.
+        (result.inspect_err(|_| self.metrics.archive_failed_reads.inc())).ok()
+    }
+
+    /// Returns whether the archive covers `height`, or may.
+    pub fn may_be_archived(&self, height: Height) -> bool {
+        (self.archive.iter()).any(|archive| {
+            archive
+                .get_covered_heights()
+                .ok()
+                .is_none_or(|it| it.contains(&height.0))
+        })
+    }
+
+    /// Returns the lowest archived height from `height` on.
+    pub fn find_archived_height(&self, height: Height) -> Option<Height> {
+        let covered = self.archive.as_ref()?.get_covered_heights().ok()?;
+        Some(Height(covered.overlapping(height.0..u64::MAX).next()?.start).max(height))
+    }
+
+    /// Returns the lowest height that the disk or the archive has.
+    pub fn get_first_served_height(&self) -> Height {
+        let stored = self.blocks.get_first_stored_height();
+        match self.find_archived_height(Height(1)) {
+            Some(archived) => archived.min(stored),
+            None if self.may_be_archived(Height(1)) => Height(1),
+            None => stored,
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Supplies the blocks with which the observer's archive is repaired.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use morrow_client::{Connector, VerifiedBlock};
+use morrow_node::{BlockSources, ChunkStream};
+use morrow_types::{BlockChunk, Height};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use crate::Observer;
+use crate::download::STATUS_TIMEOUT;
+
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
+
+struct ArchiveSources {
+    observer: Arc<Observer>,
+    runtime: Handle,
+}
+
+impl Observer {
+    /// Starts the thread that repairs the archive, if the observer uploads to one.
+    pub fn repair_archive(self: &Arc<Self>) -> Result<()> {
+        let sources = ArchiveSources {
+            observer: self.clone(),
+            runtime: Handle::current(),
+        };
+        (self.replica).repair_archive(self.verifier.clone(), Box::new(sources))
+    }
+}
+
+impl ArchiveSources {
+    fn iter_blocks(
+        &self,
+        source: Connector,
+        heights: Range<u64>,
+    ) -> impl Iterator<Item = VerifiedBlock> {
+        let (start, last) = (Height(heights.start), Height(heights.end - 1));
+        let claim = self
+            .runtime
+            .block_on(async { timeout(STATUS_TIMEOUT, source.get_status()).await });
+        let first = start.max(Height(
+            claim
+                .ok()
+                .and_then(Result::ok)
+                .map_or(0, |it| it.first_height),
+        ));
+        let _guard = self.runtime.enter();
+        let mut follower = (first <= last).then(|| {
+            self.observer
+                .create_follower(vec![source], first, Some(last))
+        });
+        std::iter::from_fn(move || {
+            let block = follower.as_mut()?.next_block();
+            (self
+                .runtime
+                .block_on(async { timeout(BLOCK_TIMEOUT, block).await }))
+            .ok()?
+            .ok()?
+        })
+    }
+}
+
+impl BlockSources for ArchiveSources {
+    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>> {
+        let to_chunk = |block: VerifiedBlock| BlockChunk {
+            certified: *block.get_certified(),
+            lane_indexes: block.get_lane_indexes().to_vec(),
+            first_position: 0,
+            transfers: block.iter().map(|(_, transfer)| transfer).collect(),
+        };
+        let open_stream = |source| {
+            let heights = heights.clone();
+            let blocks = std::iter::once_with(move || self.iter_blocks(source, heights)).flatten();
+            Box::new(blocks.map(to_chunk)) as ChunkStream
+        };
+        (self.observer.get_sources().into_iter().map(open_stream)).collect()
+    }
+}

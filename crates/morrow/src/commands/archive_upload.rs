@@ -1,0 +1,81 @@
+//! `morrow archive upload`.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use morrow_node::{ArchiveConfig, ArchiveUrl, OpenArchive};
+use morrow_storage::ArchiveReader;
+use morrow_types::{Genesis, Height, LogVerifier, Network};
+
+use crate::output::print_line;
+
+/// Verify archive files of any version, and add their blocks to a node's object store
+///
+/// Blocks that the store has are skipped, so the command can be repeated. The node may be running.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Files from `morrow archive export`, or objects from any bank's store
+    #[arg(required = true)]
+    archives: Vec<PathBuf>,
+    /// The network's genesis file
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The node's archive: s3://BUCKET/PREFIX or file:///DIRECTORY
+    #[arg(long, value_name = "URL")]
+    archive_url: ArchiveUrl,
+    /// The node's archive key. A missing file is created
+    #[arg(long, value_name = "FILE")]
+    archive_key: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (genesis, verifier) = Genesis::load(&arguments.genesis)?;
+    let config = ArchiveConfig {
+        key_file: Some(arguments.archive_key),
+        ..ArchiveConfig::new(arguments.archive_url)
+    };
+    let (store, verifier) = (OpenArchive::open(&config, &genesis)?, Arc::new(verifier));
+    store.archive.load_coverage()?;
+    for path in &arguments.archives {
+        upload_file(&store, path, &genesis.to_network(), &verifier)
+            .with_context(|| format!("cannot upload {}", path.display()))?;
+    }
+    for heights in store.archive.get_covered_heights()? {
+        print_line(format_args!(
+            "The archive has heights {} to {}",
+            heights.start,
+            heights.end - 1
+        ))?;
+    }
+    Ok(())
+}
+
+fn upload_file(
+    store: &OpenArchive,
+    path: &Path,
+    network: &Network,
+    verifier: &Arc<LogVerifier>,
+) -> Result<()> {
+    let publisher = store.publisher.as_ref().expect("the archive has a key");
+    let mut file = ArchiveReader::new(BufReader::new(File::open(path)?), network)?;
+    let handovers = file.verify_handovers(network, verifier)?;
+    let (first, last) = file.get_heights().into_inner();
+    for gap in store
+        .archive
+        .list_incomplete_heights(&(first.0..last.plus(1).0))?
+    {
+        file.seek_to_height(Height(gap.start))?;
+        let mut read_result = Ok(());
+        let chunks = std::iter::from_fn(|| {
+            file.read_chunk()
+                .map_err(|error| read_result = Err(error))
+                .ok()?
+        });
+        publisher.import_blocks(gap, chunks, verifier.clone(), &handovers)?;
+        read_result?;
+    }
+    Ok(())
+}

@@ -1,0 +1,173 @@
+//! Validators and observers with an archive in a directory. `.ci/check-archive` uses an S3 server.
+
+use morrow_api::Answer;
+use morrow_api::proto::GetReceiptRequest;
+use morrow_client::Connector;
+use morrow_crypto::PublicKey;
+use morrow_types::TransferId;
+use rustix::process::Signal;
+
+use crate::observer::OBSERVER;
+use crate::support::*;
+
+impl TestNetwork {
+    fn get_store_url(&self) -> String {
+        format!(
+            "file://{}",
+            self.get_genesis_path().with_file_name("store").display()
+        )
+    }
+
+    fn wait_until_pruned(&self, index: usize, height: u64) {
+        wait_until("the height is pruned", || {
+            self.get_metric(index, "morrow_first_height") > height as f64
+        });
+    }
+
+    async fn request_receipt(&self, index: usize, sender: PublicKey, id: TransferId) -> Answer {
+        let url = format!("http://{}", self.get_address(index, 1));
+        let mut channel = Connector::new(&url, None).unwrap().open_channel();
+        let response = channel
+            .get_receipt(GetReceiptRequest::new(&sender, &id))
+            .await;
+        response.unwrap().into_inner().try_into().unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pruned_history_survives_lost_objects_a_wipe_and_a_generation() {
+    let mut network = TestNetwork::reserve();
+    let store_url = network.get_store_url();
+    network.read_output(&format!("init --directory . --base-port {} --block-interval-ms 50 --transfer-lifetime-ms 10000 --archive-url {store_url}", network.base_port));
+    network.start_with_retention();
+    let receipt = network.submit_transfers(1_500, 1_000).await.remove(700);
+    let (sender, id) = (
+        receipt.transfer.to_ref().get_sender(),
+        receipt.transfer.to_ref().get_id(),
+    );
+    let height = receipt.certified.header.height.0 + 10;
+    let blocks = network.read_blocks(0, height);
+    let check_history = async |network: &TestNetwork, index| {
+        assert_eq!(
+            network.request_receipt(index, sender, id).await,
+            Answer::Receipt(receipt.clone())
+        );
+        assert_eq!(
+            network.request_receipt(index, PublicKey([9; 32]), id).await,
+            Answer::Expired
+        );
+        assert!(network.read_blocks(index, height) == blocks);
+    };
+    network.run_script("mv store/validator-3 unmounted");
+    (0..3).for_each(|index| network.wait_until_pruned(index, height));
+    check_history(&network, 0).await;
+    assert_eq!(network.get_metric(3, "morrow_archive_failing"), 1.0);
+    check_history(&network, 3).await;
+    network.run_script("test ! -e store/validator-3 && mv unmounted store/validator-3");
+
+    network.run_script("rm store/validator-1/*/*/000000000001-*");
+    assert_ne!(
+        network.request_receipt(1, sender, id).await,
+        Answer::Expired
+    );
+    network.wait_for_log(1, "filled all or part of a gap");
+    check_history(&network, 1).await;
+
+    network.stop_validator(2, Signal::KILL);
+    network.run_script("rm -r validator-2/data");
+    network.edit_config(2, |config| config.retention_hours = Some(24.0));
+    network.start_validators(2..3);
+    network.wait_for_metric(2, "morrow_whole", 1.0);
+    check_history(&network, 2).await;
+    network.wait_for_metric(2, "morrow_peer_pruned_blocks", 0.0);
+
+    let log = network.read_log(0);
+    let signer = &log.split("signer=").nth(1).unwrap()[..64];
+    let http_flag = format!("--http-listen {}", network.get_address(OBSERVER, 2));
+    network.start_observer(&format!(
+        "{http_flag} --archive-url {store_url}/validator-0 --archive-signer {signer}"
+    ));
+    network.wait_until_ready(OBSERVER);
+    network.wait_for_metric(OBSERVER, "morrow_whole", 1.0);
+    assert!(network.get_metric(OBSERVER, "morrow_first_height") > height as f64);
+    check_history(&network, OBSERVER).await;
+    network.stop_validator(OBSERVER, Signal::TERM);
+
+    network.stop_founders(Signal::TERM);
+    network.start_new_generation();
+    check_history(&network, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn observer_uploads_prunes_and_repairs_its_own_archive() {
+    let mut network = TestNetwork::start(&["--transfer-lifetime-ms", "10000"]);
+    network.run_script("mkdir store");
+    network.start_observer(&format!(
+        "--http-listen {} --retention-hours 0.001 --archive-url {} --archive-key archive.key",
+        network.get_address(OBSERVER, 2),
+        network.get_store_url()
+    ));
+    let height = get_max_height(&network.submit_transfers(100, 0).await);
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    network.wait_until_pruned(OBSERVER, height);
+    network.run_script("rm store/*/*/000000000001-*");
+    network.wait_for_log(OBSERVER, "filled all or part of a gap");
+    assert!(network.read_blocks(OBSERVER, height) == network.read_blocks(0, height));
+    for path in network.run_script("ls store/*/*/*.archive").lines() {
+        network.read_output(&format!("archive verify {path} --genesis genesis.json"));
+    }
+}
+
+#[test]
+fn archive_of_version_0_4_0_is_uploaded_and_streams_the_same_blocks() {
+    let network = TestNetwork::reserve();
+    let fixture = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/resharings-v4/network.tar.gz"
+    );
+    network.run_script(&format!(
+        "mkdir store && tar -xzf {fixture} && head -c -9000 blocks.archive > cut.archive"
+    ));
+    let upload = format!(
+        "archive upload --genesis genesis.json --archive-key archive.key --archive-url {}",
+        network.get_store_url()
+    );
+    assert_failure(
+        &network.run_client(&format!("{upload} cut.archive")),
+        1,
+        "ends before",
+    );
+    assert!(
+        network
+            .read_output(&format!("{upload} blocks.archive"))
+            .contains("heights 1 to")
+    );
+    let stream = |paths: &str| {
+        network.read_output(&format!(
+            "archive stream --json --genesis genesis.json {}",
+            paths.trim()
+        ))
+    };
+    assert_eq!(
+        stream(&network.run_script("echo store/*/*/*.archive")),
+        stream("blocks.archive")
+    );
+}
+
+#[test]
+fn malformed_archive_url_is_refused() {
+    let network = TestNetwork::reserve();
+    for url in [
+        "/var/archive",
+        "file://relative",
+        "https://bucket/a",
+        "s3://key:secret@bucket",
+        "s3:bucket",
+    ] {
+        assert_failure(
+            &network.run_client(&format!("init --directory . --archive-url {url}")),
+            2,
+            "expected s3://",
+        );
+    }
+}
