@@ -67,9 +67,9 @@ The wait for the own check was expected to go too. It stays, because of the last
 ## What failed
 
 - **Suspending the backoff when a peer returns.** `deflate-flapping` then had a p99 of 46,028. A budget for each peer would not help, because one validator's short timeout fails a view, and attackers can rotate that victim.
-- **Doubling up to the slowest peer's round trip.** One [false claim](bugs/backoff-slows-recovery.md) during an outage reached the limit. Doubling now ends at 4Δ.
+- **Doubling up to the slowest peer's round trip.** One false claim during an outage reached the limit. Doubling then ended at 4Δ.
 - **A sixteenth per failed turn beyond that.** Deflation with a 1 s disk had a p50 of 26 s. Growth with the stall's duration gives 10 s, but raised the worst recovery from a scripted 60 s partition from 10 s to 16 s.
-  No rule was found that tells these two attacks apart.
+  [The later backoff](backoff.md) tells these two attacks apart.
 - **Scaling the wait before rank 0.** It is the one wait that is unsafe when longer, and a second model broke the five-view promise with it.
 - **Lanes took a slow link for a queue,** so probes now discount the control round trip. That did not end the refusals with links 1 s longer: real processes still shed 56% of 2,000 transfers/s, against 66% before.
   The simulator sheds none, so TCP's windows are a guess at the cause.

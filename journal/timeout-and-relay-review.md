@@ -7,9 +7,9 @@ A model that wrote none of this code tried to break it, mostly by reading and wi
 | Find | Evidence | Outcome |
 |---|---|---|
 | From age 6, the wait before rank 0 followed each validator's own timeouts. One false claim to one validator during an outage made it wait while the others closed every rank. | Four validators needed 5 to 7 views and 16 to 20 s on a stable network. Seven and ten needed 2 or 3 views instead of 1. | The wait uses Δ. "A longer timeout is always safe" was true of every wait except this one, which delays a validator's own participation. |
-| One false claim let the backoff double to 20Δ. | A block followed a 9 s partition after up to 22 s. | [Fixed for short outages](bugs/backoff-slows-recovery.md) |
+| One false claim let the backoff double to 20Δ. | A block followed a 9 s partition after up to 22 s. | [Fixed](backoff.md) |
 | Readiness and admission followed the backoff, which a stall raises. | By reading: ready for up to 62 s without a block. | They follow only the measurement. |
-| Hostile blocks lower the backoff. | 64% hostile blocks beside a sync of 10Δ. | [Open](bugs/hostile-blocks-lower-the-backoff.md) |
+| Hostile blocks lower the backoff. | 64% hostile blocks beside a sync of 10Δ. | [Fixed](backoff.md) |
 | A stall of a validator's mesh thread made peers replace healthy links with tunnels, whose handshake needed no such thread. | A stall of 2 s lost the message that was sent during it. | The handshake waits for that thread, and a replaced direct link drains. |
 | A relay that stalled after the first TLS message won the race, and held it for the handshake timeout. | One attempt per 6.3 s on real processes. | It costs two round trips and 500 ms. |
 | A requester's share of a relay's bytes was below what one peer may send. | By reading. | Unused bytes can be borrowed. |

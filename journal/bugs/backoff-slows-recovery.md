@@ -1,6 +1,6 @@
 # The backoff of a long outage delays the recovery
 
-**Open for long outages.** It costs time only. Test: `known_issue_block_follows_a_minute_of_failed_turns_within_five_seconds`.
+**Fixed** by [the return of a peer](../backoff.md#the-return-of-a-peer). This page has the earlier rules.
 
 ## Cause
 

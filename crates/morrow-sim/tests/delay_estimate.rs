@@ -47,7 +47,7 @@ fn assert_median_depends_on(
 }
 
 fn disable_backoff(timing: &mut Timing) {
-    timing.backoff_failure_count = u32::MAX;
+    timing.backoff_threshold.0 = 0;
 }
 
 fn disable_measurement(timing: &mut Timing) {
@@ -102,11 +102,13 @@ fn links_just_under_the_delay_bound_list_no_honest_proposer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_deflation_at_most_doubles_the_cost_of_a_very_slow_disk() {
+fn deflation_at_most_doubles_the_cost_of_a_very_slow_disk() {
     let [p99, deflated_p99] = ["withhold-votes", "deflate-delays"].map(|behavior| {
         let scenario = create_scenario(behavior, 1, Some(FaultKind::SlowDisk { sync_ms: 1_000 }));
         run(&scenario).unwrap().latency_ms.get_percentiles().p99
     });
-    assert!(deflated_p99 < 2.0 * p99, "known issue");
+    assert!(
+        deflated_p99 < 2.0 * p99,
+        "p99={p99} deflated_p99={deflated_p99}"
+    );
 }

@@ -8,18 +8,12 @@ use morrow_sim::{Scenario, Weakening, run};
 
 #[test]
 fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
-    // The gain depends on which proposers the partitions leave on the lists, and varies widely.
-    let gains = [1, 2, 3].map(measure_gain_from_local_skip_lists);
-    assert!(gains.iter().all(|gain| *gain > 0.0), "gains={gains:?}");
-    assert!(gains.iter().sum::<f64>() / 3.0 > 15.0, "gains={gains:?}");
-}
-
-/// Returns the percentage points by which local lists raise the hostile share of the blocks.
-fn measure_gain_from_local_skip_lists(seed: u64) -> f64 {
-    let mut scenario = generate("exclude-leaders-then-withhold", seed, 16, 30);
+    let mut scenario = generate("exclude-leaders-then-withhold", 1, 16, 30);
+    // Members that withheld their votes for their own blocks could get listed too, by chance.
+    scenario.strategy.as_mut().unwrap().phases.truncate(1);
     scenario.duration_seconds = 600;
     run_without_violation(&scenario);
-    // A preemption excuses failed checks, and lowers the hostile share under local lists.
+    // A preemption excuses failed checks.
     scenario.machine.preemption_percent = 0;
     let agreed = run_without_violation(&scenario);
     scenario.weaken = Some(Weakening::LocalSkipList);
@@ -36,7 +30,8 @@ fn measure_gain_from_local_skip_lists(seed: u64) -> f64 {
     ] {
         assert!(has_failed_check(&local, check), "{check}");
     }
-    local.hostile_block_percent - agreed.hostile_block_percent
+    let percents = [agreed.hostile_block_percent, local.hostile_block_percent];
+    assert!(percents[1] > percents[0] + 40.0, "percents={percents:?}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! The members withhold their votes and propose nothing, but send `Ready`, so that every timeout
 //! starts as early as it can. To raise the estimate, and with it the cost of their turns, they claim
-//! the longest processing delay. To lower it, they answer queries and forward certificates at once,
+//! the longest processing delay and backoff. To lower it, they answer queries and forward certificates at once,
 //! which hides a slow honest validator that every quorum needs.
 
 use std::sync::Arc;
@@ -60,13 +60,11 @@ impl Attack for FalseDelays {
             return Withholding::is_passed(member, from, message);
         };
         if !self.is_flapping(member) && !member.is_colluder(from) {
+            let delay_ms = u32::MAX * u32::from(self.tactic == Tactic::Inflate);
             let answer = Message::HealthAnswer {
                 claim: Arc::new(HealthClaim {
-                    processing_delay_ms: if self.tactic == Tactic::Inflate {
-                        u32::MAX
-                    } else {
-                        0
-                    },
+                    processing_delay_ms: delay_ms,
+                    backoff_ms: delay_ms,
                     ..HealthClaim::clone(claim)
                 }),
                 query_run_id: claim.run_id,

@@ -1,93 +1,201 @@
 //! Lengthens the timeouts when turns keep failing although the quorum round trip allows them.
 //!
-//! That happens if hostile validators answer queries promptly and withhold their votes. No validator
-//! can tell such a turn from that of a hostile proposer. But hostile proposers rarely have many turns
-//! in a row, so only a series of failures raises the backoff. Only a finalized block lowers it, so
-//! hostile validators cannot keep it low during a stall.
+//! That happens if hostile validators answer queries promptly and withhold their votes, so that every
+//! quorum needs a slow honest one. One such turn looks like that of a hostile proposer, and a quick
+//! block of a hostile proposer looks like a repaired network. The backoff is the longest of three delays:
+//!
+//! - The *stall delay* grows with the time without a finalized turn. It reacts within a few turns.
+//! - The median of [`TurnSamples`] takes longer, but the turns of hostile proposers cannot move it.
+//! - The *adopted delay* is what f + 1 peers claim. One short timeout fails a view, so hostile peers
+//!   must not be able to keep the backoff of single validators low.
 
 use std::time::Duration;
 
-use morrow_types::Network;
+use morrow_types::ValidatorIndex;
 
-use super::delays::{DELAY_BOUND, get_max_delay_estimate};
-use crate::io::DeltaPercent;
+use super::delays::{DELAY_BOUND, get_inactivity_timeout, get_max_delay_estimate};
+use super::turn_samples::{TurnSamples, select_highest};
+use crate::io::{Context, DeltaPercent};
 
-/// The backoff doubles only up to this delay. While an honest validator is absent, hostile ones can
-/// fail every turn and claim to be slow, and their turns after its return then last this long.
-const MAX_DOUBLED_DELAY: DeltaPercent = DeltaPercent(400);
-/// Beyond that limit, or the delay that the slowest peer explains, the backoff grows by this fraction of
-/// the stall's duration. Blocks then still finalize if the round trips miss a cause of delay.
+/// A stall's length at its first failure, in timeout units. It is the deadline of a leader.
+const FIRST_TURN_TIME: DeltaPercent = DeltaPercent(400);
+/// A stall grows by at most this many units at once, because one turn can span a whole outage.
+const MAX_STALL_STEP: DeltaPercent = DeltaPercent(2000);
+/// The stall delay grows by this fraction of a stall beyond its threshold, so each turn about doubles it.
+const GROWTH_DIVISOR: u32 = 3;
+/// The same, beyond the delay that the slowest peer explains. Blocks then still finalize if the round
+/// trips miss a cause of delay.
 const SLOW_GROWTH_DIVISOR: u32 = 32;
+/// A sample is this multiple of what its turn needed, because the median can be the quickest honest turn.
+const SAMPLE_FACTOR: u32 = 3;
+/// The least time between two resets, unless the first has held. Hostile peers can leave and return.
+const MIN_RESET_GAP: Duration = Duration::from_secs(60);
 
-/// The delay estimates that the measured round trips call for.
+/// The delays that a turn's outcome is compared with.
 #[derive(Clone, Copy)]
 pub(super) struct MeasuredDelays {
+    /// The current timeout unit.
+    pub unit: Duration,
     /// Suffices if the fastest quorum votes.
     pub quorum: Duration,
     /// Suffices whichever active peers vote.
     pub slowest_peer: Duration,
 }
 
+#[derive(Clone, Copy)]
+struct Peer {
+    /// The backoff that the peer claims.
+    claimed_delay: Duration,
+    /// When it last answered a query while it could vote.
+    answered_at: Duration,
+    /// This validator's own backoff at that time.
+    delay_at_answer: Duration,
+}
+
+/// The time since the start of the first failed turn that no finalized one has followed.
+struct Stall {
+    /// In timeout units.
+    length: DeltaPercent,
+    measured_at: Duration,
+}
+
 pub(super) struct Backoff {
-    min_failure_count: u32,
+    stall_threshold: DeltaPercent,
     delay_bound: Duration,
-    max_delay: Duration,
-    delay: Duration,
-    /// The turns that have failed since the last success.
-    failure_count: u32,
-    failed_at: Duration,
+    stall: Option<Stall>,
+    stall_delay: Duration,
+    samples: TurnSamples,
+    adopted_delay: Duration,
+    peers: Vec<Peer>,
+    reset_allowed_at: Duration,
 }
 
 impl Backoff {
-    pub fn new(network: &Network, min_failure_count: u32) -> Self {
-        let delay_bound = network.get_delay(DELAY_BOUND.0);
+    pub fn new(io: &Context, stall_threshold: DeltaPercent) -> Self {
+        let delay_bound = io.get_delay(DELAY_BOUND);
+        let peer = Peer {
+            claimed_delay: delay_bound,
+            answered_at: io.now,
+            delay_at_answer: delay_bound,
+        };
         Self {
-            min_failure_count,
+            stall_threshold,
             delay_bound,
-            max_delay: get_max_delay_estimate(network),
-            delay: delay_bound,
-            failure_count: 0,
-            failed_at: Duration::ZERO,
+            stall: None,
+            stall_delay: delay_bound,
+            samples: TurnSamples::new(&io.network),
+            adopted_delay: Duration::ZERO,
+            peers: vec![peer; io.network.validator_count],
+            reset_allowed_at: Duration::ZERO,
         }
     }
 
-    /// Returns the least timeout unit that the failed turns call for.
+    /// Returns the least timeout unit that the turns call for, here or at an honest peer.
     pub fn get_delay(&self) -> Duration {
-        self.delay
+        self.get_own_delay().max(self.adopted_delay)
     }
 
-    pub fn record_failure(&mut self, now: Duration, measured: MeasuredDelays) {
-        let elapsed = now - std::mem::replace(&mut self.failed_at, now);
-        self.failure_count = self.failure_count.saturating_add(1);
-        if self.failure_count >= self.min_failure_count {
-            // Hostile proposers reach the first step most often, so it is smaller.
-            let is_first_step = self.failure_count == self.min_failure_count;
-            let step = if is_first_step {
-                self.delay / 2
-            } else {
-                self.delay
-            };
-            // One turn can span a whole outage.
-            let slow_step = (elapsed / SLOW_GROWTH_DIVISOR).min(self.delay / 4);
-            self.delay = (self.delay + step)
-                .min(measured.slowest_peer)
-                .min(MAX_DOUBLED_DELAY.to_duration(self.delay_bound))
-                .max(self.delay + slow_step)
-                .min(self.max_delay);
+    /// Returns the backoff that this validator claims. An adopted one would sustain itself.
+    pub fn get_own_delay(&self) -> Duration {
+        self.stall_delay.max(self.samples.get_median())
+    }
+
+    pub fn record_claim(&mut self, io: &Context, peer: ValidatorIndex, claimed_delay: Duration) {
+        self.peers[peer.as_usize()].claimed_delay = claimed_delay;
+        let delays = (io.network.iter_validators().zip(&self.peers))
+            .filter(|(index, peer)| {
+                peer.claimed_delay > self.delay_bound && !io.is_inactive(*index)
+            })
+            .map(|(_, peer)| peer.claimed_delay);
+        self.adopted_delay = select_highest(delays, io.network.get_honest_threshold() - 1)
+            .min(get_max_delay_estimate(&io.network));
+    }
+
+    /// Call when `peer` answers a query and can vote. If it was absent, quorums may have lacked only
+    /// its vote. That *resets* the backoff to its value before the absence.
+    pub fn record_answer(&mut self, io: &Context, peer: ValidatorIndex) {
+        let previous = self.peers[peer.as_usize()];
+        if io.now > previous.answered_at + get_inactivity_timeout(&io.network) * 2
+            && previous.delay_at_answer < self.get_own_delay()
+            && io.now >= self.reset_allowed_at
+        {
+            self.stall = None;
+            self.stall_delay = self.stall_delay.min(previous.delay_at_answer);
+            self.samples.limit_samples(previous.delay_at_answer);
+            self.reset_allowed_at = io.now + MIN_RESET_GAP;
         }
+        self.peers[peer.as_usize()] = Peer {
+            answered_at: io.now,
+            delay_at_answer: self.get_own_delay(),
+            ..previous
+        };
+    }
+
+    pub fn record_failure(
+        &mut self,
+        io: &Context,
+        measured: MeasuredDelays,
+        proposer: ValidatorIndex,
+    ) {
+        if !self.is_enabled() {
+            return;
+        }
+        self.stall.get_or_insert(Stall {
+            length: FIRST_TURN_TIME,
+            measured_at: io.now,
+        });
+        self.record_sample(measured, proposer, measured.unit);
     }
 
     /// `needed_delay` is the least timeout unit with which the turn would have met its deadline.
-    pub fn record_success(&mut self, measured: MeasuredDelays, needed_delay: Duration) {
-        self.failure_count = 0;
-        // Turns vary, so a backoff that is still needed keeps a margin.
-        let min_delay = if needed_delay > measured.quorum {
-            needed_delay * 2
-        } else {
-            Duration::ZERO
-        };
-        self.delay = min_delay
-            .clamp(self.delay * 2 / 3, self.delay)
+    pub fn record_success(
+        &mut self,
+        measured: MeasuredDelays,
+        proposer: ValidatorIndex,
+        needed_delay: Duration,
+    ) {
+        let needed_delay = needed_delay * u32::from(needed_delay > measured.quorum);
+        self.record_sample(measured, proposer, needed_delay);
+        self.stall = None;
+        // Turns vary, so a delay that is still needed keeps a margin.
+        self.stall_delay = (needed_delay * 2)
+            .clamp(self.stall_delay / 2, self.stall_delay)
             .max(self.delay_bound);
+        if self.samples.get_median().is_zero() && needed_delay.is_zero() {
+            self.reset_allowed_at = Duration::ZERO;
+        }
+    }
+
+    /// Call at the start of each turn.
+    pub fn extend_stall(&mut self, io: &Context, measured: MeasuredDelays) {
+        let Some(stall) = &mut self.stall else {
+            return;
+        };
+        let elapsed = io.now - std::mem::replace(&mut stall.measured_at, io.now);
+        let percent = (elapsed.as_micros() * 100 / measured.unit.as_micros())
+            .min(MAX_STALL_STEP.0.into()) as u32;
+        stall.length.0 = stall.length.0.saturating_add(percent);
+        let excess_percent = percent.min(stall.length.0.saturating_sub(self.stall_threshold.0));
+        let excess = DeltaPercent(excess_percent).to_duration(measured.unit);
+        self.stall_delay = (self.stall_delay + excess / GROWTH_DIVISOR)
+            .min(measured.slowest_peer)
+            .max(self.stall_delay + excess / SLOW_GROWTH_DIVISOR)
+            .min(get_max_delay_estimate(&io.network));
+    }
+
+    fn record_sample(
+        &mut self,
+        measured: MeasuredDelays,
+        proposer: ValidatorIndex,
+        delay: Duration,
+    ) {
+        if self.is_enabled() {
+            let delay = (delay * SAMPLE_FACTOR).min(measured.slowest_peer);
+            self.samples.record_sample(proposer, delay);
+        }
+    }
+
+    fn is_enabled(&self) -> bool {
+        self.stall_threshold.0 > 0
     }
 }

@@ -18,6 +18,7 @@ mod state;
 mod ticks;
 
 mod timing;
+mod turn_samples;
 mod turns;
 
 pub use self::mode::Mode;

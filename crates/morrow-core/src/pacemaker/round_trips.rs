@@ -78,6 +78,10 @@ impl RoundTripMonitor {
         self.peers[peer.as_usize()].answer_times[0]
     }
 
+    pub fn is_voting(&self, peer: ValidatorIndex) -> bool {
+        self.peers[peer.as_usize()].processing_delay.is_some()
+    }
+
     pub fn record_sync_wait(&mut self, wait: Duration) {
         self.sync_waits.pop_front();
         self.sync_waits.push_back(wait);

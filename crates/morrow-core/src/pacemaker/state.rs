@@ -71,6 +71,8 @@ pub(crate) struct Pacemaker {
     backoff: Backoff,
     /// The processing delay in the latest health query.
     claimed_delay: Duration,
+    /// The backoff in that query.
+    claimed_backoff: Duration,
     /// Whether a turn has failed since that query, or has waited long for a quorum of `Ready`.
     has_late_turn: bool,
     /// Since when the oldest quorum of votes has waited for its check.
@@ -91,8 +93,9 @@ impl Pacemaker {
             turns: PendingTurns::default(),
             skip_list: Box::new(AgreedList::new(io.network, io.index, timing.skip_views)),
             round_trips: RoundTripMonitor::new(io.network.validator_count),
-            backoff: Backoff::new(&io.network, timing.backoff_failure_count),
+            backoff: Backoff::new(io, timing.backoff_threshold),
             claimed_delay: Duration::ZERO,
+            claimed_backoff: io.get_delay(DELAY_BOUND),
             has_late_turn: false,
             combining_since: None,
         }
@@ -108,6 +111,7 @@ impl Pacemaker {
             entered_at: io.now,
             ..ViewTimes::default()
         };
+        self.backoff.extend_stall(io, self.get_measured_delays(io));
         self.readiness.enter_view(view);
         self.skip_list.enter_view(io.now, view);
     }
@@ -266,6 +270,14 @@ impl Pacemaker {
             .min(get_max_delay_estimate(&io.network))
     }
 
+    fn get_measured_delays(&self, io: &Context) -> MeasuredDelays {
+        MeasuredDelays {
+            unit: self.get_timeout_unit(io),
+            quorum: self.get_delay_estimate(io),
+            slowest_peer: self.estimate_delay(io, self.round_trips.get_slowest_delay()),
+        }
+    }
+
     pub fn get_quorum_round_trip(&self, io: &Context) -> Option<Duration> {
         Some(self.round_trips.get_quorum_delay()? + self.get_processing_delay(io))
     }
@@ -273,6 +285,11 @@ impl Pacemaker {
     /// Returns the time that this validator needs from a quorum of votes until its next vote leaves.
     pub fn get_processing_delay(&self, io: &Context) -> Duration {
         self.mode.get_certification_delay(io) + self.round_trips.get_sync_delay()
+    }
+
+    /// Returns the backoff that this validator claims.
+    pub fn get_own_backoff(&self) -> Duration {
+        self.backoff.get_own_delay()
     }
 
     /// Call with the longest time for which a message has waited for a sync that has just ended.
@@ -293,21 +310,28 @@ impl Pacemaker {
         self.round_trips.record_claim(peer, claim);
         if let Some(queried_at) = queried_at {
             self.round_trips.record_answer(io, peer, queried_at);
+            if self.round_trips.is_voting(peer) {
+                self.backoff.record_answer(io, peer);
+            }
         }
+        (self.backoff).record_claim(io, peer, Duration::from_millis(claim.backoff_ms.into()));
         self.round_trips.update_quorum_delay(io);
         self.get_timeout_unit(io) < previous_unit
     }
 
     /// Returns whether the next health query should leave early: the links may have become slow, or
-    /// peers assume another processing delay of this validator.
+    /// peers assume another processing delay or backoff of this validator.
     pub fn is_measurement_outdated(&self, io: &Context) -> bool {
         let change = self.get_processing_delay(io).abs_diff(self.claimed_delay);
-        self.has_late_turn || change > io.get_delay(DELAY_BOUND).max(self.claimed_delay) / 2
+        self.has_late_turn
+            || self.get_own_backoff() * 2 <= self.claimed_backoff
+            || change > io.get_delay(DELAY_BOUND).max(self.claimed_delay) / 2
     }
 
     /// Call when a health query is broadcast.
     pub fn record_query(&mut self, io: &Context) {
         (self.claimed_delay, self.has_late_turn) = (self.get_processing_delay(io), false);
+        self.claimed_backoff = self.get_own_backoff();
     }
 }
 
@@ -341,6 +365,16 @@ impl Pacemaker {
         }
     }
 
+    /// The backoff allows for a slow voter, which delays no proposal. So a turn without one gets only a
+    /// third of it, except at an age that shows a cause which no measurement covers.
+    fn get_turn_timeouts(&self, io: &Context, has_offer: bool) -> Timeouts {
+        let mut timeouts = self.get_timeouts(io);
+        if !has_offer && self.get_age() <= GUARD_AGE {
+            timeouts.unit = self.get_delay_estimate(io).max(timeouts.unit / 3);
+        }
+        timeouts
+    }
+
     /// Returns whether the current view has been open for so long that messages may have been lost.
     pub fn is_view_overdue(&self, io: &Context, has_voted: bool) -> bool {
         (self
@@ -351,12 +385,12 @@ impl Pacemaker {
     }
 
     /// Polls the timeout of an ordinary view.
-    pub fn poll_view_timeout(&mut self, io: &mut Context) -> bool {
+    pub fn poll_view_timeout(&mut self, io: &mut Context, has_offer: bool) -> bool {
         let Some(started_at) = self.times.started_at else {
             return false;
         };
         self.turns.start_deadline((self.view, None), started_at);
-        self.get_timeouts(io).poll_timeout(
+        self.get_turn_timeouts(io, has_offer).poll_timeout(
             io,
             Timer::ViewTimeout,
             started_at,
@@ -383,12 +417,17 @@ impl Pacemaker {
 
     pub fn enter_rank(&mut self, io: &Context) {
         self.times.rank_entered_at = io.now;
+        self.backoff.extend_stall(io, self.get_measured_delays(io));
     }
 
-    pub fn poll_rank_timeout(&self, io: &mut Context) -> bool {
+    pub fn poll_rank_timeout(&self, io: &mut Context, has_offer: bool) -> bool {
         let (started_at, timeout) = (self.times.rank_entered_at, self.timing.rank_timeout);
-        self.get_timeouts(io)
-            .poll_timeout(io, Timer::RankTimeout, started_at, timeout)
+        self.get_turn_timeouts(io, has_offer).poll_timeout(
+            io,
+            Timer::RankTimeout,
+            started_at,
+            timeout,
+        )
     }
 
     /// Polls the timeout of a guarded view whose last rank has ended.
@@ -407,9 +446,8 @@ impl Pacemaker {
 
         // A stable network finalizes a block before a view reaches a higher age.
         let is_stable = self.get_age() <= GUARD_AGE;
-        self.turns.open_turn(id, || {
-            (is_stable && !is_connecting(io, proposer)).then_some(proposer)
-        });
+        self.turns
+            .open_turn(id, proposer, || is_stable && !is_connecting(io, proposer));
         if rank.is_some() {
             self.turns.start_deadline(id, self.times.rank_entered_at);
         }
@@ -443,20 +481,18 @@ impl Pacemaker {
                 let timeout = self.timing.get_turn_deadline(rank);
                 timeouts.poll_timeout(io, Timer::ProposerDeadline, started_at, timeout)
             });
-        for outcome in outcomes {
-            let measured = MeasuredDelays {
-                quorum: self.get_delay_estimate(io),
-                slowest_peer: self.estimate_delay(io, self.round_trips.get_slowest_delay()),
-            };
+        for (proposer, outcome) in outcomes {
+            let measured = self.get_measured_delays(io);
             match outcome {
                 TurnOutcome::Finalized { rank, started_at } => {
                     let duration = io.now - started_at.unwrap_or(io.now);
                     let needed_delay = duration * 100 / self.timing.get_turn_deadline(rank).0;
-                    self.backoff.record_success(measured, needed_delay);
+                    self.backoff
+                        .record_success(measured, proposer, needed_delay);
                 }
                 TurnOutcome::Failed(accusation) => {
                     self.has_late_turn = true;
-                    self.backoff.record_failure(io.now, measured);
+                    self.backoff.record_failure(io, measured, proposer);
                     if let Some(accusation) = accusation {
                         self.skip_list.record_failure(io.now, accusation);
                     }

@@ -49,8 +49,8 @@ pub struct Timing {
     pub guard_final_timeout: DeltaPercent,
     /// How much of the quorum round trip's excess over 2Δ the delay estimate adds to Δ, in percent.
     pub round_trip_gain_percent: u32,
-    /// The backoff rises with each failed turn, once this many have failed in a row.
-    pub backoff_failure_count: u32,
+    /// The backoff grows once turns have failed for this many timeout units. 0 turns it off.
+    pub backoff_threshold: DeltaPercent,
 }
 
 impl Default for Timing {
@@ -71,7 +71,7 @@ impl Default for Timing {
             rank_timeout: DeltaPercent(300),
             guard_final_timeout: DeltaPercent(300),
             round_trip_gain_percent: 100,
-            backoff_failure_count: 4,
+            backoff_threshold: DeltaPercent(2000),
         }
     }
 }

@@ -13,10 +13,10 @@ use super::timing::GUARD_AGE;
 /// Names a turn by its view and, in a guarded view, its rank.
 pub(crate) type TurnId = (View, Option<u8>);
 
-#[derive(Default)]
 struct Turn {
-    /// `None` if a failure would say nothing about the proposer.
-    proposer: Option<ValidatorIndex>,
+    proposer: ValidatorIndex,
+    /// False if a failure would say nothing about the proposer.
+    is_accusable: bool,
     /// The deadline runs from here.
     started_at: Option<Duration>,
     has_failed: bool,
@@ -40,17 +40,24 @@ pub(super) struct PendingTurns {
 
 impl PendingTurns {
     /// Adds a turn without a deadline, unless it is the latest one, which may have ended already. While
-    /// the turn has no proposer to accuse, `find_proposer` is asked for one.
+    /// its proposer cannot be accused, `is_accusable` is asked again.
     pub fn open_turn(
         &mut self,
         id: TurnId,
-        find_proposer: impl FnOnce() -> Option<ValidatorIndex>,
+        proposer: ValidatorIndex,
+        is_accusable: impl FnOnce() -> bool,
     ) {
         if self.latest_id.replace(id) != Some(id) {
-            self.turns.insert(id, Turn::default());
+            let turn = Turn {
+                proposer,
+                is_accusable: false,
+                started_at: None,
+                has_failed: false,
+            };
+            self.turns.insert(id, turn);
         }
         if let Some(turn) = self.turns.get_mut(&id) {
-            turn.proposer = turn.proposer.or_else(find_proposer);
+            turn.is_accusable = turn.is_accusable || is_accusable();
         }
     }
 
@@ -68,20 +75,20 @@ impl PendingTurns {
         }
     }
 
-    /// Removes the turns that have ended, and returns their outcomes, the oldest first.
+    /// Removes the turns that have ended, and returns their proposers and outcomes, the oldest first.
     /// `poll_deadline` takes a turn's rank and start, and returns whether its deadline has passed.
     pub fn take_outcomes(
         &mut self,
         finalized_view: View,
         mut poll_deadline: impl FnMut(Option<u8>, Duration) -> bool,
-    ) -> Vec<TurnOutcome> {
+    ) -> Vec<(ValidatorIndex, TurnOutcome)> {
         let (mut outcomes, mut successful_view) = (Vec::new(), None);
         self.turns.retain(|&(view, rank), turn| {
-            let started_at = turn.started_at;
+            let (proposer, started_at) = (turn.proposer, turn.started_at);
             if !turn.has_failed && view <= finalized_view {
                 // Later ranks start while the successful one is still being confirmed.
                 if successful_view.replace(view) != Some(view) {
-                    outcomes.push(TurnOutcome::Finalized { rank, started_at });
+                    outcomes.push((proposer, TurnOutcome::Finalized { rank, started_at }));
                 }
                 return false;
             }
@@ -91,8 +98,8 @@ impl PendingTurns {
             }
             let has_failed =
                 turn.has_failed || started_at.is_some_and(|time| poll_deadline(rank, time));
-            let accusation = turn.proposer.map(|proposer| Accusation { view, proposer });
-            outcomes.extend(has_failed.then_some(TurnOutcome::Failed(accusation)));
+            let accusation = turn.is_accusable.then_some(Accusation { view, proposer });
+            outcomes.extend(has_failed.then_some((proposer, TurnOutcome::Failed(accusation))));
             !has_failed
         });
         outcomes

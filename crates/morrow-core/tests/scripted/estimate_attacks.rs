@@ -15,6 +15,7 @@ fn claim_max_delay(cluster: &mut Cluster, from: usize, to: usize) {
     let query = Message::HealthQuery {
         claim: Arc::new(HealthClaim {
             processing_delay_ms: u32::MAX,
+            backoff_ms: u32::MAX,
             ..HealthClaim::clone(&claim)
         }),
         sent_at_ns: 0,
@@ -154,12 +155,111 @@ fn false_claim_during_a_partition_does_not_delay_the_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_block_follows_a_minute_of_failed_turns_within_five_seconds() {
-    let times_ms = measure_recoveries_from_a_partition(0, 60_000);
+fn block_follows_a_minute_of_failed_turns_within_five_seconds() {
+    for victim_count in [0, 5] {
+        let times_ms = measure_recoveries_from_a_partition(victim_count, 60_000);
+        assert!(
+            times_ms.iter().all(|time| *time < 5000),
+            "victim_count={victim_count} times_ms={times_ms:?}"
+        );
+    }
+}
+
+/// Fails every turn, and cuts off the validator `absent_index`, if any.
+fn fail_turns(cluster: &mut Cluster, absent_index: Option<usize>) {
+    cluster.set_filter(move |from, to, message| {
+        !matches!(message, Message::Propose { .. })
+            && ![Some(from), Some(to)].contains(&absent_index)
+    });
+}
+
+#[test]
+fn return_of_a_peer_undoes_only_the_growth_of_its_absence_and_only_once_a_minute() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(4500);
+    fail_turns(&mut cluster, None);
+    cluster.run_for(10_000);
+    let mut measure_backoffs_ms = |absent_index| {
+        [(None, 0), (Some(absent_index), 15_000), (None, 1500)].map(|(absent_index, wait_ms)| {
+            fail_turns(&mut cluster, absent_index);
+            cluster.run_for(wait_ms);
+            cluster.get_status(0).backoff_ms
+        })
+    };
+    let [before, during, after] = measure_backoffs_ms(5);
     assert!(
-        times_ms.iter().all(|time| *time < 5000),
-        "known issue: times_ms={times_ms:?}"
+        before > 500 && during > before + 800 && after.abs_diff(before) < 250,
+        "before={before} during={during} after={after}"
+    );
+    let [before, during, after] = measure_backoffs_ms(6);
+    assert!(
+        during > before + 800 && after >= during,
+        "before={before} during={during} after={after}"
+    );
+}
+
+#[test]
+fn backoff_is_adopted_from_f_plus_1_peers_and_is_not_claimed_in_turn() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(4500);
+    cluster.set_filter(|from, _, message| {
+        from < 4
+            || !matches!(
+                message,
+                Message::HealthQuery { .. } | Message::HealthAnswer { .. }
+            )
+    });
+    cluster.run_for(20);
+    let backoffs_ms = [4, 5, 6].map(|from| {
+        let mut claim = cluster.get_status(0).peers[from].claim.clone().unwrap();
+        Arc::make_mut(&mut claim).backoff_ms = 500;
+        cluster.inject(
+            from,
+            0,
+            Message::HealthQuery {
+                claim,
+                sent_at_ns: 0,
+            },
+        );
+        cluster.get_status(0).backoff_ms
+    });
+    assert_eq!(backoffs_ms, [0, 0, 1200]);
+    cluster.run_for(3000);
+    assert_eq!(cluster.get_status(0).backoff_ms, 1200);
+    assert_eq!(
+        cluster.get_status(1).peers[0]
+            .claim
+            .as_ref()
+            .unwrap()
+            .backoff_ms,
+        100
+    );
+}
+
+/// Otherwise a closure that hostile votes complete at one validator lets it time out in the next
+/// rank before the member of that rank has entered it.
+#[test]
+fn closure_at_one_validator_opens_the_next_rank_at_all() {
+    let mut cluster = Cluster::start_all(7);
+    cluster.run_for(4500);
+    let view = cluster.get_status(0).view.plus(GUARD_AGE - 1);
+    fail_turns(&mut cluster, None);
+    cluster.run_until(|cluster| (0..7).all(|index| cluster.get_status(index).view == view));
+    cluster.run_for(20);
+    cluster.sent.clear();
+    let close = Subject::Close { view, rank: 0 };
+    cluster.inject(6, 0, Message::Certificate(cluster.certify(close)));
+    cluster.run_for(50);
+    for index in 0..7 {
+        assert!(
+            cluster.list_certified(index).contains(&close),
+            "index={index}"
+        );
+        assert!(!cluster.list_votes(index).contains(&close), "index={index}");
+    }
+    assert!(
+        (cluster.sent.iter())
+            .any(|(.., message)| matches!(message, Message::Propose { rank: 1, .. }))
     );
 }
 
@@ -219,10 +319,12 @@ fn attackers_lead_under_half_of_the_blocks_beside_a_sync_of_three_delay_bounds()
     assert!((20..50).contains(&percent), "percent={percent}");
 }
 
-/// Each hostile block is quick, so it lowers the backoff that honest turns need.
+/// Each hostile block is quick, and must not lower the backoff that honest turns need.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_attackers_lead_under_half_of_the_blocks_beside_a_very_slow_validator() {
-    let percent = measure_hostile_share(1000);
-    assert!(percent < 50, "known issue: percent={percent}");
+fn attackers_lead_under_half_of_the_blocks_beside_a_very_slow_validator() {
+    let percents = [500, 800, 1000, 1500].map(measure_hostile_share);
+    assert!(
+        percents.iter().all(|percent| *percent < 50),
+        "percents={percents:?}"
+    );
 }

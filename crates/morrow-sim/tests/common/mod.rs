@@ -11,7 +11,7 @@ pub fn generate(name: &str, seed: u64, validators: usize, views: u64) -> Scenari
 /// Keeps every timeout at its multiple of Δ. A raised estimate would hide a timeout that is too short.
 pub fn disable_delay_estimate(scenario: &mut Scenario) {
     let timing = scenario.timing.get_or_insert_default();
-    (timing.round_trip_gain_percent, timing.backoff_failure_count) = (0, u32::MAX);
+    (timing.round_trip_gain_percent, timing.backoff_threshold.0) = (0, 0);
 }
 
 /// Runs `scenario` and asserts that it breaks no promise.
