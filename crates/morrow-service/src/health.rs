@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use morrow_types::{Height, Parameters};
+use morrow_types::{BlockGaps, Height, Parameters};
 
 /// How often a service evaluates its health for the log.
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -63,23 +63,26 @@ pub struct LogProgress {
     pub height: Height,
     timestamp: Duration,
     received_at: Option<Instant>,
+    gaps: BlockGaps,
 }
 
 impl LogProgress {
     /// Records a verified block, unless a block of at least that `height` is recorded.
     pub fn record_block(&mut self, height: Height, timestamp_ms: u64) {
         if height > self.height {
+            self.gaps.record_block(height, timestamp_ms);
             *self = Self {
                 height,
                 timestamp: Duration::from_millis(timestamp_ms),
                 received_at: Some(Instant::now()),
+                gaps: self.gaps,
             };
         }
     }
 
     /// Returns why the service is not at the end of the log. `parameters` are the current epoch's.
     pub fn get_problem(&self, parameters: Parameters) -> Option<&'static str> {
-        let max_age = get_max_recent_age(parameters);
+        let max_age = get_max_recent_age(parameters) + self.gaps.get_stall_allowance(parameters);
         // A run of hostile leaders can hold block time back while blocks keep arriving.
         let max_lag = 3 * max_age + Duration::from_millis(parameters.clock_skew_ms);
         if self.received_at.is_none_or(|time| time.elapsed() > max_age) {
@@ -97,6 +100,21 @@ impl LogProgress {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn progress_allows_for_a_failed_turn_on_a_slow_network() {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let is_ready = |(gap_ms, age_seconds): (u64, u64)| {
+            let mut progress = LogProgress::default();
+            for height in 1..=5 {
+                progress.record_block(Height(height), now_ms - (5 - height) * gap_ms);
+            }
+            progress.received_at = Instant::now().checked_sub(Duration::from_secs(age_seconds));
+            progress.get_problem(Parameters::default()).is_none()
+        };
+        let cases = [(1_000, 9), (2_000, 9), (2_000, 15)];
+        assert_eq!(cases.map(is_ready), [false, true, false]);
+    }
 
     #[test]
     fn progress_needs_a_block_that_is_new_and_arrived_recently() {
