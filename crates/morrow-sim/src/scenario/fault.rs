@@ -144,6 +144,9 @@ pub struct LinkFault {
     pub delay_ms: u64,
     /// The limit of a further random delay, which reorders messages.
     pub jitter_ms: u64,
+    /// Limits each bulk connection by TCP's slow start, with a round trip of twice `delay_ms`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_slow_start: bool,
 }
 
 impl Fault {
