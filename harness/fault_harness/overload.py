@@ -31,6 +31,17 @@ SATURATED_FRACTION = 0.7
 # Of the views and blocks per second at the first rate.
 MIN_PACE_FRACTION = 0.8
 BLOCK_INTERVAL_MS = 1000
+# Of the sustainable rate, which a flood must still get acknowledged.
+MIN_GOODPUT_FRACTION = 0.7
+# During the flood, for the transfers that a validator has accepted.
+MAX_LATENCY_P99_MS = 8000
+MAX_RECEIPT_GAP_MS = 5000
+# After the flood, this fraction of the sustainable rate must be served normally. Its warm-up is
+# the time that the recovery may take.
+RECOVERY_RATE_FRACTION = 0.5
+RECOVERY_SECONDS = 24
+MIN_RECOVERED_FRACTION = 0.9
+MAX_RECOVERED_P99_MS = 3000
 # Of a validator's median memory in the first third of the steady state.
 MAX_MEMORY_PEAK = 1.5
 # The first third of a flood is its warm-up, which must fill the duplicate window.
@@ -55,6 +66,8 @@ class Flood:
     offered_rate: float
     acknowledged_rate: float
     busy_rate: float
+    latency_p99_ms: int
+    max_receipt_gap_ms: int
     start: float
     end: float
 
@@ -84,9 +97,14 @@ def run_overload(records: Path, options: OverloadOptions) -> Report:
         )
         try:
             steps = measure_steps(network, records, options.memo_bytes)
-            rate = RATE_MARGIN * OVERLOAD_FACTOR * max(step.acknowledged_rate for step in steps)
-            duration = options.duration_seconds
-            flood = run_flood(network, records, max(1, round(rate)), options.memo_bytes, duration)
+            sustainable_rate = max(step.acknowledged_rate for step in steps)
+            flood, recovery = (
+                run_flood(network, records, factor * sustainable_rate, options.memo_bytes, seconds)
+                for factor, seconds in (
+                    (RATE_MARGIN * OVERLOAD_FACTOR, options.duration_seconds),
+                    (RECOVERY_RATE_FRACTION, RECOVERY_SECONDS),
+                )
+            )
         finally:
             stop.set()
         monitor.result()
@@ -94,6 +112,7 @@ def run_overload(records: Path, options: OverloadOptions) -> Report:
         processes.check_running()
     report, samples = Report(), read_samples(records, frozenset())
     check_rates(samples, steps, flood, report)
+    check_service(steps, flood, recovery, report)
     check_memory(samples, flood, report)
     return report
 
@@ -107,16 +126,15 @@ def measure_steps(network: Network, records: Path, memo_bytes: int) -> list[Floo
             return steps
 
 
-def run_flood(network: Network, records: Path, rate: int, memo_bytes: int, seconds: int) -> Flood:
+def run_flood(network: Network, records: Path, rate: float, memo_bytes: int, seconds: int) -> Flood:
     """The first third is the warm-up."""
-    warmup_seconds = seconds // 3
+    rate, warmup_seconds, start = max(1, round(rate)), seconds // 3, time.time()
     command = [
         *(str(network.binary), "bench", "flood", "--directory", str(network.directory), "--json"),
         *("--rate", str(rate), "--memo-bytes", str(memo_bytes)),
         *("--duration", str(seconds), "--warmup", str(warmup_seconds)),
-        *("--history", str(records / f"history-flood-{rate}.jsonl")),
+        *("--history", str(records / f"history-flood-{rate}-{seconds}.jsonl")),
     ]
-    start = time.time()
     output = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
     flood = Flood(**json.loads(output), start=start + warmup_seconds, end=start + seconds)
     logger.info("%d/s offered, %d/s acknowledged", flood.offered_rate, flood.acknowledged_rate)
@@ -163,6 +181,29 @@ def check_rates(
         "acknowledged_rate": round(flood.acknowledged_rate),
         "light_pace": light_pace,
         "pace": pace,
+    }
+
+
+def check_service(steps: list[Flood], flood: Flood, recovery: Flood, report: Report) -> None:
+    """Checks what clients get during `flood`, and from the lighter load that follows it."""
+    sustainable_rate = max(step.acknowledged_rate for step in steps)
+    min_recovered_rate = MIN_RECOVERED_FRACTION * RECOVERY_RATE_FRACTION * sustainable_rate
+    rules = (
+        ("goodput", flood, flood.acknowledged_rate >= MIN_GOODPUT_FRACTION * sustainable_rate),
+        ("latency", flood, flood.latency_p99_ms <= MAX_LATENCY_P99_MS),
+        ("stall", flood, flood.max_receipt_gap_ms <= MAX_RECEIPT_GAP_MS),
+        ("recovery", recovery, recovery.acknowledged_rate >= min_recovered_rate),
+        ("recovery", recovery, recovery.latency_p99_ms <= MAX_RECOVERED_P99_MS),
+    )
+    for name, measured, is_met in rules:
+        if not is_met:
+            detail = f"{measured}, with {sustainable_rate:.0f}/s sustainable"
+            report.add_violation(f"overload-{name}", detail)
+    report.figures["overload_service"] = {
+        "latency_p99_ms": flood.latency_p99_ms,
+        "max_receipt_gap_ms": flood.max_receipt_gap_ms,
+        "recovered_rate": round(recovery.acknowledged_rate),
+        "recovered_p99_ms": recovery.latency_p99_ms,
     }
 
 

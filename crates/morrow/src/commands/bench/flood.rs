@@ -66,12 +66,42 @@ pub struct Arguments {
     json: bool,
 }
 
-/// Results per second after the warm-up.
+/// The results after the warm-up. Rates are per second.
 #[derive(Default, Serialize)]
 struct Report {
     offered_rate: f64,
     acknowledged_rate: f64,
     busy_rate: f64,
+    /// From the attempt that a validator accepted to its receipt.
+    latency_p99_ms: u128,
+    /// The longest time in which no validator sent a receipt.
+    max_receipt_gap_ms: u128,
+    /// The time and the latency of each receipt.
+    #[serde(skip)]
+    receipts: Vec<(Duration, Duration)>,
+}
+
+impl Report {
+    /// Combines the reports of all streams, which were measured from `start` to `end`.
+    fn merge(reports: Vec<Self>, start: Duration, end: Duration) -> Self {
+        let receipts = reports
+            .iter()
+            .flat_map(|report| report.receipts.iter().copied());
+        let (mut times, mut latencies): (Vec<_>, Vec<_>) = receipts.unzip();
+        times.extend([start, end]);
+        times.sort_unstable();
+        latencies.sort_unstable();
+        let max_gap = times.windows(2).map(|pair| pair[1] - pair[0]).max();
+        Self {
+            offered_rate: reports.iter().map(|report| report.offered_rate).sum(),
+            acknowledged_rate: reports.iter().map(|report| report.acknowledged_rate).sum(),
+            busy_rate: reports.iter().map(|report| report.busy_rate).sum(),
+            latency_p99_ms: (latencies.get(latencies.len() * 99 / 100))
+                .map_or(0, Duration::as_millis),
+            max_receipt_gap_ms: max_gap.unwrap_or_default().as_millis(),
+            receipts: Vec::new(),
+        }
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -96,8 +126,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return print_json(&report);
     }
     print_line(format_args!(
-        "{:.0} submissions/s offered, {:.0} acknowledged, {:.0} busy",
-        report.offered_rate, report.acknowledged_rate, report.busy_rate
+        "{:.0} submissions/s offered, {:.0} acknowledged, {:.0} busy; p99 {} ms",
+        report.offered_rate, report.acknowledged_rate, report.busy_rate, report.latency_p99_ms
     ))
 }
 
@@ -140,15 +170,10 @@ async fn flood_network(arguments: &Arguments, records: mpsc::Sender<Record>) -> 
     for task in tasks {
         results.push(task.await?);
     }
-    results
-        .into_iter()
-        .try_fold(Report::default(), |sum, result| {
-            result.map(|report| Report {
-                offered_rate: sum.offered_rate + report.offered_rate,
-                acknowledged_rate: sum.acknowledged_rate + report.acknowledged_rate,
-                busy_rate: sum.busy_rate + report.busy_rate,
-            })
-        })
+    let reports = results.into_iter().collect::<Result<_>>()?;
+    let [start, end] =
+        [arguments.warmup, arguments.duration].map(|it| Duration::from_secs(it.into()));
+    Ok(Report::merge(reports, start, end))
 }
 
 /// The stream to one validator. A submission's tag is its payment's index.
@@ -166,8 +191,8 @@ struct Flooder {
     /// Refused transfers that were signed before this time are older than `max_age`.
     min_offset_us: u64,
     signed_count: u64,
-    /// Transfers that await a result or are in `refused`.
-    unanswered: HashMap<u64, (Payment, Transfer)>,
+    /// Transfers that await a result or are in `refused`, each with the time of its latest attempt.
+    unanswered: HashMap<u64, (Payment, Transfer, Duration)>,
     /// The newest goes first, so that the surplus of a burst stays unused.
     refused: BinaryHeap<u64>,
     report: Report,
@@ -209,7 +234,10 @@ impl Flooder {
 
     fn take_submission(&mut self) -> proto::Submission {
         let tag = self.take_refused().unwrap_or_else(|| self.sign_transfer());
-        let transfer = self.unanswered[&tag].1.to_bytes();
+        let (_, transfer, sent_at) =
+            (self.unanswered.get_mut(&tag)).expect("the tag is unanswered");
+        *sent_at = self.start.elapsed();
+        let transfer = transfer.to_bytes();
         proto::Submission { tag, transfer }
     }
 
@@ -237,7 +265,10 @@ impl Flooder {
             memo_bytes: self.memo_bytes,
             is_repeated: false,
         };
-        (self.unanswered).insert(payment.index, (payment, self.signer.sign(&payment)));
+        (self.unanswered).insert(
+            payment.index,
+            (payment, self.signer.sign(&payment), Duration::ZERO),
+        );
         payment.index
     }
 
@@ -287,6 +318,10 @@ impl Flooder {
                 );
                 self.verifier.verify(&receipt)?;
                 self.report.acknowledged_rate += weight;
+                if is_measured {
+                    let (now, (_, _, sent_at)) = (self.start.elapsed(), &self.unanswered[&tag]);
+                    self.report.receipts.push((now, now - *sent_at));
+                }
                 self.record_outcome(tag, &Outcome::Acknowledged(receipt));
             }
             Answer::Expired => {
@@ -299,7 +334,7 @@ impl Flooder {
     }
 
     fn record_outcome(&mut self, tag: u64, outcome: &Outcome) {
-        if let Some((payment, transfer)) = self.unanswered.remove(&tag) {
+        if let Some((payment, transfer, _)) = self.unanswered.remove(&tag) {
             let (sender, id) = (transfer.to_ref().get_sender(), transfer.to_ref().get_id());
             let finished_us = self.start.elapsed().as_micros() as u64;
             // The recorder stops early only on a write error, which it returns.
