@@ -20,6 +20,23 @@ Each pair gives every validator the same disks, clock readings and messages, so 
 Lower thresholds would only trade wrong headers in one column for halts or wrong headers in the other. An attested time source moves the trust to that source.
 So a quorum that starts up to a day ahead, or steps up to 150 s, is now a stated assumption. After the correction the log and `MorrowBlockTimeAhead` name it.
 
+### A hidden pause
+
+A hypervisor pauses a quorum for a time T, and no clock of the guests counts it. Receipts are then T early, in two phases.
+
+1. **Until the clocks are corrected,** every validator reads the same clocks and messages as in a run without a pause. A client's id does show the true time, but
+   anyone can sign an id of any time, and the at most f validators that were not paused may be lying. A protocol that makes blocks in the run without a pause therefore misdates these.
+2. **After the correction,** the run equals one in which a shared time source steps ahead by T in error. The same header is issued in both, or none:
+
+| Rule | After a pause | After a wrong step |
+|---|---|---|
+| Follow the clocks | Right | Receipts are wrong for 2T, and every pending id expires. Nothing can undo it. |
+| Make no block until a confirmation | No payment until a quorum's operators act | The same, so one time source can stop the network |
+| **Keep the earlier time, fail `/readyz`, and ask** | Receipts are early until they act | Right, and payments continue |
+
+So a halt would avoid the second phase, but not the first, and it would break the promise that payments continue during a wrong step. An early date loses and repeats no payment.
+A virtual machine's hardware clock usually does count a pause. It follows the host's wall clock, though, so it steps with the same time source. It was not tried.
+
 ## Options (reasoned; only the last was built)
 
 | Option | Why not |
