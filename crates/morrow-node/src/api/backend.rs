@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use morrow_types::{Height, MemberId};
 
+use super::access::Authenticator;
 use super::client::Client;
+use super::stream_pacer::StreamPolicy;
 use crate::metrics::Metrics;
 use crate::snapshot::SnapshotCell;
 
@@ -66,6 +68,29 @@ impl Health for SnapshotCell {
         // A bank may always read what its own validator stores.
         member != Some(snapshot.status.index)
             && (snapshot.membership.may_have_departed(member) || snapshot.status.is_epoch_outdated)
+    }
+}
+
+pub struct ValidatorStreamPolicy {
+    pub snapshot: SnapshotCell,
+    pub authenticator: Authenticator,
+    pub peer_bytes: prometheus::IntCounter,
+}
+
+impl StreamPolicy for ValidatorStreamPolicy {
+    /// The data budget is half of the link, and lanes of ordinary transfers send 3/4 of it in bytes.
+    /// Streams get as much, so one ledger can follow the highest load.
+    fn get_byte_rate(&self) -> usize {
+        let snapshot = self.snapshot.get();
+        snapshot.membership.configuration.change.get_data_budget() as usize / 4 * 3
+    }
+
+    fn count_peer_bytes(&self) -> u64 {
+        self.peer_bytes.get()
+    }
+
+    fn is_own_bank(&self, client_index: usize) -> bool {
+        (self.authenticator).is_client_of(client_index, self.snapshot.get().status.index)
     }
 }
 

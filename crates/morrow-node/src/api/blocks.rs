@@ -19,6 +19,7 @@ use tonic::Status;
 
 use super::backend::Health;
 use super::client::Client;
+use super::stream_pacer::StreamPacer;
 use crate::lock::Mutex;
 use crate::rate::RateLimiter;
 use crate::storage::Reader;
@@ -26,6 +27,8 @@ use crate::{Limits, MIB};
 
 /// A message is closed once its transfers reach this size.
 const PIECE_BYTES: usize = 32 * 1024;
+/// About the size of a message's header, certificate and framing.
+const PIECE_OVERHEAD_BYTES: usize = 320;
 /// Each chunk has at most 1 MiB.
 const MAX_CACHED_CHUNKS: usize = 32;
 pub const MAX_CONCURRENT_READS: usize = 2;
@@ -69,6 +72,8 @@ pub struct BlockSource {
     archive_reads: Arc<Semaphore>,
     limiter: Mutex<RateLimiter>,
     read_bytes: IntCounter,
+    /// An observer has none, because it sends no votes or receipts.
+    pacer: Option<StreamPacer>,
 }
 
 impl BlockSource {
@@ -85,10 +90,16 @@ impl BlockSource {
             health,
             stored_height,
             cache: Mutex::default(),
+            pacer: None,
             reads: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             archive_reads: Arc::new(Semaphore::new(MAX_ARCHIVE_READS)),
             limiter: Mutex::new(RateLimiter::new(bytes_per_second)),
         }
+    }
+
+    pub fn with_pacer(mut self, pacer: StreamPacer) -> Self {
+        self.pacer = Some(pacer);
+        self
     }
 
     /// Each piece is read by a task of its own. The stream may stop being polled at any await, and
@@ -147,6 +158,13 @@ impl BlockSource {
             first_position: chunk.first_position + start as u32,
             transfers: Bytes::copy_from_slice(bytes),
         };
+        drop(chunk);
+        if let Some(pacer) = &self.pacer {
+            let byte_count = PIECE_OVERHEAD_BYTES
+                + size_of_val(piece.lane_indexes.as_slice())
+                + piece.transfers.len();
+            pacer.acquire_bytes(client.index, byte_count).await;
+        }
         Ok((piece, cursor))
     }
 

@@ -20,6 +20,7 @@ mod router;
 mod server;
 mod service;
 mod session;
+mod stream_pacer;
 mod submit_stream;
 mod tls;
 
@@ -134,6 +135,13 @@ pub fn spawn_api(
             parts.stored_height,
             limits,
         )
+        .with_pacer(stream_pacer::StreamPacer::new(
+            backend::ValidatorStreamPolicy {
+                peer_bytes: metrics.block_read_bytes.with_label_values(&["peer"]),
+                snapshot: parts.snapshot.clone(),
+                authenticator: parts.authenticator.clone(),
+            },
+        ))
         .into(),
         clients,
         snapshot: parts.snapshot,
