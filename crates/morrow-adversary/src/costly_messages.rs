@@ -114,7 +114,7 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     },
     |_| Message::PauseLiveData(true),
     |_| Message::BatchPending(0),
-    |_| Message::SequencingLate,
+    |_| Message::Credit(0),
     |factory| Message::GetAncestors {
         view: factory.finality.proposal.view,
         digest: factory.header.certified.header.proposal,

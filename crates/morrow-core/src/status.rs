@@ -57,6 +57,8 @@ pub struct PeerStatus {
 pub struct FlowStatus {
     /// The data budget. It also limits the upload of answers to peers.
     pub upload_bytes_per_second: usize,
+    /// The part of it for which the validators grant credit.
+    pub credit_bytes_per_second: usize,
     /// What recent blocks have used of it.
     pub data_usage_bytes_per_second: usize,
     /// The bytes of durable blocks' batches that it keeps for peers, in the free part of the pool.

@@ -155,7 +155,7 @@ pub struct Limits {
     pub client_lookups_per_second: NonZeroU32,
     /// The rate at which blocks are read from disk for all clients.
     pub client_block_mib_per_second: NonZeroU32,
-    /// The rate at which blocks are read from disk for all peers.
+    /// The rate at which blocks are read from disk for all peers. Half of the data budget limits it too.
     pub peer_block_mib_per_second: NonZeroU32,
     /// The rate at which stored blocks are checked for damage. 0 turns the check off.
     pub scrub_mib_per_second: u32,
@@ -177,7 +177,7 @@ impl Default for Limits {
             client_timeout_seconds: limit(30),
             client_lookups_per_second: limit(20_000),
             client_block_mib_per_second: limit(512),
-            peer_block_mib_per_second: limit(64),
+            peer_block_mib_per_second: limit(1024),
             scrub_mib_per_second: 8,
             disk_warning_mib: None,
             disk_stop_mib: None,

@@ -45,10 +45,10 @@ fn known_issue_link_below_the_live_traffic_falls_behind_again() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_overload_of_slow_links_delays_some_receipts() {
+fn known_issue_overload_of_slow_links_keeps_the_p99_under_three_seconds() {
     let report = run_scenario(include_str!("../scenarios/slow-validators.toml"));
     assert!(
-        report.latency_ms.get_percentiles().max < 10_000.0,
+        report.latency_ms.get_percentiles().p99 < 3_000.0,
         "known issue"
     );
 }

@@ -163,6 +163,8 @@ fn small_receiver_window_refuses_honest_shards() {
         scenario.load.rate,
         scenario.load.burst_size,
     ) = (31, 400, 400);
+    // A lane builds erasure-coded batches only if its bursts stay with it.
+    scenario.load.failover = false;
     assert_caught(
         &scenario,
         Weakening::SmallReceiverWindow,

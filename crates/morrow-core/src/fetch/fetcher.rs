@@ -80,12 +80,23 @@ impl<K: Copy + Ord> Fetcher<K> {
         self.requests.keys()
     }
 
+    /// Returns whether the first attempt for `key` has been due.
+    pub fn is_overdue(&self, io: &Context, key: &K) -> bool {
+        (self.requests.get(key)).is_some_and(|request| request.first_due_at < io.now)
+    }
+
     /// Ends the request for `key`, which `source` has supplied.
     pub fn complete(&mut self, io: &Context, key: &K, source: ValidatorIndex) {
-        if let Some(request) = self.requests.remove(key)
-            && let Some(asked_at) = request.asked.get(&source)
-        {
+        let Some(request) = self.requests.remove(key) else {
+            return;
+        };
+        if let Some(asked_at) = request.asked.get(&source) {
             self.sources.record_answer(source, io.now - *asked_at);
+        } else if let Some(asked_at) = request.asked.values().min()
+            && io.now > *asked_at + io.get_delay(ROUND_TRIP) * 2
+        {
+            // Neither the first peer nor a hedge has answered. Only fast answers would count otherwise.
+            self.sources.record_sample(io.now - *asked_at);
         }
     }
 

@@ -19,12 +19,14 @@ pub(super) struct Allocation {
 }
 
 /// Takes each lane's guaranteed rate, which is positive, and its usage. The loans are max-min fair,
-/// in proportion to the guaranteed rates.
-pub(super) fn allocate_rates(lanes: &[(usize, usize)]) -> Allocation {
+/// in proportion to the guaranteed rates. `withheld_rate` is the part of the data budget that has no
+/// credit. It counts as unused, so that a lower credit is not lowered further by the reserve.
+pub(super) fn allocate_rates(lanes: &[(usize, usize)], withheld_rate: usize) -> Allocation {
     let unused_rates = lanes
         .iter()
         .map(|(rate, usage)| rate.saturating_sub(*usage));
-    let mut spare_rate = unused_rates.sum::<usize>() * LENT_PERCENT / 100;
+    let unused_rate: usize = unused_rates.sum();
+    let mut spare_rate = unused_rate.min((unused_rate + withheld_rate) * LENT_PERCENT / 100);
     let mut rates: Vec<usize> = lanes.iter().map(|(rate, _)| *rate).collect();
     let mut remaining_weight: usize = rates.iter().sum();
     let mut indexes: Vec<usize> = (0..lanes.len()).collect();
@@ -46,7 +48,7 @@ mod tests {
     use super::*;
 
     fn allocate(lanes: &[(usize, usize)]) -> (Vec<usize>, usize) {
-        let allocation = allocate_rates(lanes);
+        let allocation = allocate_rates(lanes, 0);
         (allocation.rates, allocation.spare_rate)
     }
 
@@ -74,6 +76,12 @@ mod tests {
     fn saturating_lanes_share_by_weight_what_a_modest_lane_leaves() {
         let lanes = [(100, 900), (100, 100), (300, 9000), (800, 0)];
         assert_eq!(allocate(&lanes), (vec![180, 140, 540, 800], 0));
+    }
+
+    #[test]
+    fn credit_far_below_the_budget_is_lent_without_a_reserve() {
+        let allocation = allocate_rates(&[(100, 900), (100, 0), (100, 0)], 3000);
+        assert_eq!(allocation.rates, [300, 100, 100]);
     }
 
     #[test]

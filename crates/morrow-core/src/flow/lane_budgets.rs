@@ -1,7 +1,7 @@
 //! The budget of each lane: a rate, a window and a share of memory.
 //!
-//! All three follow from the configuration and from the batches that were really delivered, so no
-//! claim moves them, and an owner and its receivers compute nearly the same values. The owner keeps
+//! All three follow from the controller's allowance and from the batches that were really delivered,
+//! so an owner and its receivers compute nearly the same values. The owner keeps
 //! to its budget. A receiver allows a little more, because it may be a message or a block behind.
 
 use std::collections::VecDeque;
@@ -10,17 +10,18 @@ use std::time::Duration;
 use morrow_types::{Change, ValidatorIndex, View};
 
 use super::allocation::allocate_rates;
-use super::congestion::CongestionWindow;
-use super::cost::Charge;
+use super::controller::Allowance;
+use super::cost::{Charge, get_cost_rate, get_period_cost};
 use super::limits::LaneLimits;
 use crate::io::{Context, TokenBucket, get_drain_time};
-use crate::pacemaker::flow::{MAX_FORCED_DEBT, OWNER_BURST, RECEIVER_BURST, WINDOW_PERIOD};
+use crate::pacemaker::flow::{MAX_FORCED_DEBT, OWNER_BURST, RECEIVER_BURST};
 
 /// The memory for live batches of a validator that is too far behind to use them soon.
 const LAGGING_POOL_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Default)]
 struct LaneBudget {
+    /// Its part of the data budget. Less credit lowers every lane's part in proportion.
     guaranteed_rate: usize,
     /// The configured limit on transfer bytes per second.
     max_byte_rate: Option<usize>,
@@ -48,7 +49,7 @@ struct LaneBudget {
 pub(crate) struct LaneBudgets {
     limits: LaneLimits,
     lanes: Vec<LaneBudget>,
-    pub congestion_window: CongestionWindow,
+    allowance: Allowance,
     total_rate: usize,
     spare_rate: usize,
     spare_bucket: TokenBucket,
@@ -58,13 +59,8 @@ pub(crate) struct LaneBudgets {
     recent_bytes: (Duration, usize),
 }
 
-/// Returns the cost of one window period at `cost_per_second`.
-fn get_period_cost(io: &Context, cost_per_second: usize) -> usize {
-    cost_per_second * io.get_delay(WINDOW_PERIOD).as_millis() as usize / 1000
-}
-
 impl LaneBudgets {
-    pub fn new(io: &Context, limits: LaneLimits, change: &Change) -> Self {
+    pub fn new(io: &Context, limits: LaneLimits, change: &Change, allowance: Allowance) -> Self {
         let total_rate = change.get_data_budget() as usize;
         let policies = change.members.iter().map(|member| member.lane);
         let total_weight: usize = policies.clone().map(|lane| usize::from(lane.weight)).sum();
@@ -76,7 +72,7 @@ impl LaneBudgets {
         let mut budgets = Self {
             limits,
             lanes: lanes.collect(),
-            congestion_window: CongestionWindow::new(io, limits.base_window_bytes, total_rate),
+            allowance,
             total_rate,
             spare_rate: 0,
             spare_bucket: TokenBucket::default(),
@@ -86,6 +82,23 @@ impl LaneBudgets {
         };
         budgets.update_rates(io.now);
         budgets
+    }
+
+    pub fn get_allowance(&self) -> &Allowance {
+        &self.allowance
+    }
+
+    pub fn set_allowance(&mut self, io: &Context, allowance: Allowance) {
+        if std::mem::replace(&mut self.allowance, allowance).network_rate != allowance.network_rate
+        {
+            self.update_rates(io.now);
+        }
+    }
+
+    /// Returns the cost per second that all lanes have recently delivered to this validator.
+    pub fn measure_throughput(&self, io: &Context) -> usize {
+        let costs = (io.network.iter_validators()).map(|lane| self.sum_deliveries(io, lane));
+        get_cost_rate(costs.sum(), self.allowance.window_period).max(self.get_total_usage())
     }
 
     pub fn get_total_rate(&self) -> usize {
@@ -144,9 +157,13 @@ impl LaneBudgets {
     }
 
     fn update_rates(&mut self, now: Duration) {
-        let inputs = (self.lanes.iter())
-            .map(|lane| (lane.guaranteed_rate, lane.usage.max(lane.recent_usage)));
-        let allocation = allocate_rates(&inputs.collect::<Vec<_>>());
+        let network_rate = self.allowance.network_rate;
+        let inputs = self.lanes.iter().map(|lane| {
+            let rate =
+                lane.guaranteed_rate as u128 * network_rate as u128 / self.total_rate as u128;
+            ((rate as usize).max(1), lane.usage.max(lane.recent_usage))
+        });
+        let allocation = allocate_rates(&Vec::from_iter(inputs), self.total_rate - network_rate);
         for (lane, rate) in self.lanes.iter_mut().zip(allocation.rates) {
             lane.bucket.change_rate(now, lane.rate, rate);
             lane.rate = rate;
@@ -172,6 +189,17 @@ impl LaneBudgets {
         }
     }
 
+    /// Returns the rate at which the bucket of `lane` fills. While credit is short, its owner may
+    /// know a slightly higher one, and has data in flight that it sent at its earlier rate.
+    fn get_admission_rate(&self, io: &Context, lane: ValidatorIndex) -> usize {
+        let budget = &self.lanes[lane.as_usize()];
+        if lane == io.index || self.allowance.network_rate == self.total_rate {
+            budget.rate
+        } else {
+            (budget.rate + budget.rate / 4).max(budget.usage / 2)
+        }
+    }
+
     /// Pays `charge` from the rate of `lane`, or else from the spare rate. If neither allows that
     /// yet, it returns the time at which one will.
     pub fn try_charge(
@@ -185,7 +213,7 @@ impl LaneBudgets {
         } else {
             RECEIVER_BURST
         });
-        let own_time = self.get_payment_time(io, lane, charge, self.lanes[lane.as_usize()].rate);
+        let own_time = self.get_payment_time(io, lane, charge, self.get_admission_rate(io, lane));
         let spare_time = self.get_payment_time(io, lane, charge, self.spare_rate);
         let budget = &mut self.lanes[lane.as_usize()];
         // A batch that was sized for a higher rate exceeds the burst, and waits for a full bucket.
@@ -218,53 +246,50 @@ impl LaneBudgets {
         }
     }
 
-    fn get_ordered_cost(&self, io: &Context, lane: ValidatorIndex) -> usize {
-        get_period_cost(io, self.get_usage(lane))
+    fn get_ordered_cost(&self, lane: ValidatorIndex) -> usize {
+        get_period_cost(self.get_usage(lane), self.allowance.window_period)
+    }
+
+    fn sum_deliveries(&self, io: &Context, lane: ValidatorIndex) -> usize {
+        (self.lanes[lane.as_usize()].deliveries.iter())
+            .filter(|(time, _)| io.now < *time + self.allowance.window_period)
+            .map(|(_, cost)| cost)
+            .sum()
     }
 
     /// Returns whether the owner of `lane` may soon wait for reports, or its traffic is rising quickly.
-    pub fn is_window_filling(&self, io: &Context, lane: ValidatorIndex) -> bool {
+    pub fn is_window_filling(&self, lane: ValidatorIndex) -> bool {
         self.get_window_cost(lane) * 3
-            > (self.limits.base_window_bytes + self.get_ordered_cost(io, lane)) * 2
+            > (self.limits.base_window_bytes + self.get_ordered_cost(lane)) * 2
     }
 
     /// Returns the cost that `lane` delivers in one window period. The latest deliveries count
     /// before a block orders them, so the window doubles with each round trip.
     pub fn get_delivered_cost(&self, io: &Context, lane: ValidatorIndex) -> usize {
-        let (budget, period) = (&self.lanes[lane.as_usize()], io.get_delay(WINDOW_PERIOD));
-        let recent = (budget.deliveries.iter()).filter(|(time, _)| io.now < *time + period);
-        self.get_ordered_cost(io, lane)
-            .max(recent.map(|(_, cost)| cost).sum())
+        self.get_ordered_cost(lane)
+            .max(self.sum_deliveries(io, lane))
     }
 
     /// Returns the cost that the own lane may have in batches that are not proposable. It ties
     /// the owner to the speed of the real links and machines, if they are slower than the budget.
     pub fn get_own_window(&self, io: &Context) -> usize {
-        let cost = if self.congestion_window.is_log_late(io) {
-            self.congestion_window.get_cost()
-        } else {
-            self.congestion_window.get_cost() + self.get_delivered_cost(io, io.index)
-        };
-        (self.congestion_window.get_pending_limit(io)).map_or(cost, |limit| limit.min(cost))
+        self.allowance.headroom + self.get_delivered_cost(io, io.index)
     }
 
-    /// Returns whether the own lane may add a batch of `cost`. While the log is late, its batches stay
-    /// in the window until they are durable.
+    /// Returns whether the own lane may add a batch of `cost`.
     pub fn fits_own_window(&self, io: &Context, cost: usize) -> bool {
-        let used_cost = if self.congestion_window.is_log_late(io) {
-            self.get_window_cost(io.index)
-                .max(self.get_held_bytes(io.index))
-        } else {
-            self.get_window_cost(io.index)
-        };
+        let used_cost = self.get_window_cost(io.index);
         used_cost == 0 || used_cost + cost <= self.get_own_window(io)
     }
 
     /// Returns the least window of `lane` at a receiver. It narrows only over a lease, so that a batch
     /// from before an outage needs no part of the shared window, which hostile lanes can occupy.
-    pub fn get_lease_window(&self, io: &Context, lane: ValidatorIndex) -> usize {
+    pub fn get_lease_window(&self, lane: ValidatorIndex) -> usize {
         self.limits.base_window_bytes / 2 * 3
-            + get_period_cost(io, self.lanes[lane.as_usize()].lease_usage)
+            + get_period_cost(
+                self.lanes[lane.as_usize()].lease_usage,
+                self.allowance.window_period,
+            )
     }
 
     pub fn get_window_cost(&self, lane: ValidatorIndex) -> usize {
@@ -277,7 +302,7 @@ impl LaneBudgets {
         let base_bytes = self.limits.base_window_bytes;
         let get_excess = |other: ValidatorIndex| {
             let window = (base_bytes + base_bytes / 2 + self.get_delivered_cost(io, other))
-                .max(self.get_lease_window(io, other));
+                .max(self.get_lease_window(other));
             (self.get_window_cost(other) + cost * usize::from(other == lane)).saturating_sub(window)
         };
         get_excess(lane) == 0
@@ -315,7 +340,7 @@ impl LaneBudgets {
         }
         self.recent_bytes.1 += charge.byte_count;
         let deliveries = &mut self.lanes[lane.as_usize()].deliveries;
-        deliveries.retain(|(time, _)| io.now < *time + io.get_delay(WINDOW_PERIOD));
+        deliveries.retain(|(time, _)| io.now < *time + self.allowance.window_period);
         deliveries.push_back((io.now, charge.cost));
     }
 
@@ -361,7 +386,8 @@ impl LaneBudgets {
             pool_bytes = self.limits.pool_bytes;
         }
         // The usage covers the batches that were sent just before a loan was reduced.
-        let share = pool_bytes * budget.rate.max(budget.usage) / self.total_rate;
+        let rate = budget.rate.max(budget.usage).max(budget.guaranteed_rate);
+        let share = pool_bytes * rate / self.total_rate;
         lane_bytes < (self.limits.get_guaranteed_memory)(share) || total_bytes < pool_bytes / 2
     }
 

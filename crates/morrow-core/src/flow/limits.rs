@@ -1,13 +1,16 @@
 //! The thresholds and limits of the lanes that follow from the size of the network.
 
 use morrow_crypto::ThresholdSignature;
-use morrow_types::{MAX_CHUNK_BYTES, Network, ValidatorSet};
+use morrow_types::{DEFAULT_DATA_BUDGET, MAX_CHUNK_BYTES, Network, ValidatorSet};
 
 use super::cost::STATEMENT_BYTES;
 
 /// An available batch is among the reports of over a third of the honest validators, so fewer than
 /// this multiple of the batches that one validator reports are available.
 const ECHOES_PER_REPORT: usize = 3;
+
+/// The pool grows to at most 1 GiB, which holds 2 s of three million transfers a second.
+const MAX_SCALE_PERCENT: u64 = 800;
 
 /// The limits and thresholds of the lanes.
 ///
@@ -52,6 +55,16 @@ impl LaneLimits {
             select_withdrawn: |restarted| restarted,
             choose_lane_seed: |own_seed, _| own_seed,
         }
+    }
+
+    /// Returns the limits for `data_budget`. Memory and windows hold its data for a fixed time, so
+    /// they grow with a budget above the default.
+    pub fn scale_to_budget(mut self, data_budget: u64) -> Self {
+        let percent = (data_budget * 100 / DEFAULT_DATA_BUDGET).clamp(100, MAX_SCALE_PERCENT);
+        for bytes in [&mut self.pool_bytes, &mut self.shared_window_bytes] {
+            *bytes += (*bytes / 100).saturating_mul(percent as usize - 100);
+        }
+        self
     }
 
     /// Returns the most batches of one lane that can be available and unordered.

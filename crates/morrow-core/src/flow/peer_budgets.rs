@@ -15,8 +15,8 @@ use crate::io::{FairQueue, MemberOutput, Output, TokenBucket};
 use crate::pacemaker::delays::get_max_request_wait;
 use crate::pacemaker::flow::{ANSWER_BURST, MAX_ANSWER_BACKLOG};
 
-/// The cost per second that one peer may cause.
-const PEER_RATE: usize = 32 << 20;
+/// The cost per second that one peer may cause, unless half of the data budget is more.
+const MIN_PEER_RATE: usize = 32 << 20;
 /// Requests may use this much of a peer's bucket, so answers never cause the loss of its votes.
 const REQUEST_BURST: Duration = Duration::from_secs(1);
 /// The size of a peer's bucket. It holds the requests' part, the largest snapshot and a backlog.
@@ -34,15 +34,6 @@ struct AnswerState {
     answer_count: usize,
 }
 
-#[inline]
-fn try_charge(bucket: &mut TokenBucket, now: Duration, cost: usize, burst: Duration) -> bool {
-    let is_allowed = bucket.get_ready_time(burst) <= now;
-    if is_allowed {
-        bucket.charge(now, cost, PEER_RATE);
-    }
-    is_allowed
-}
-
 /// Indexed by member id, so that it covers joiners and departed members, and outlives epochs.
 pub(crate) struct PeerBudgets {
     /// Every message reads its sender's bucket, so the buckets are packed apart from `peers`.
@@ -58,6 +49,8 @@ pub(crate) struct PeerBudgets {
     answer_bucket: TokenBucket,
     /// In bytes per second.
     answer_rate: usize,
+    /// The cost per second that one peer may cause.
+    peer_rate: usize,
     answer_burst: Duration,
     max_backlog: Duration,
     max_request_wait: Duration,
@@ -84,6 +77,7 @@ impl PeerBudgets {
             held_requests: BTreeMap::new(),
             answer_bucket: TokenBucket::default(),
             answer_rate: 0,
+            peer_rate: 0,
             answer_burst: Duration::ZERO,
             max_backlog: Duration::ZERO,
             max_request_wait: Duration::ZERO,
@@ -96,6 +90,7 @@ impl PeerBudgets {
     /// The data budget assumes links of twice its rate, so answers may take as much as lanes do.
     pub fn enter_epoch(&mut self, network: &Network, data_budget: u64) {
         self.answer_rate = data_budget as usize;
+        self.peer_rate = (self.answer_rate / 2).max(MIN_PEER_RATE);
         self.answer_burst = network.get_delay(ANSWER_BURST.0);
         self.max_backlog = network.get_delay(MAX_ANSWER_BACKLOG.0);
         self.max_request_wait = get_max_request_wait(network);
@@ -116,21 +111,30 @@ impl PeerBudgets {
         }
     }
 
+    #[inline]
+    fn try_charge(&mut self, now: Duration, peer: MemberId, cost: usize, burst: Duration) -> bool {
+        let bucket = &mut self.buckets[peer.as_usize()];
+        let is_allowed = bucket.get_ready_time(burst) <= now;
+        if is_allowed {
+            bucket.charge(now, cost, self.peer_rate);
+        }
+        is_allowed
+    }
+
     /// Charges a message to `from`, and returns whether its budget allows handling it.
     #[inline]
     pub fn charge_message(&mut self, now: Duration, from: MemberId, cost: MessageCost) -> bool {
-        let bucket = &mut self.buckets[from.as_usize()];
         match cost {
             MessageCost::Request(cost) => {
                 self.peers[from.as_usize()].answer_count < MAX_QUEUED_ANSWERS
-                    && try_charge(bucket, now, cost, REQUEST_BURST)
+                    && self.try_charge(now, from, cost, REQUEST_BURST)
             }
-            MessageCost::Other(cost) => try_charge(bucket, now, cost, MESSAGE_BURST),
+            MessageCost::Other(cost) => self.try_charge(now, from, cost, MESSAGE_BURST),
         }
     }
 
     pub fn charge_control_answer(&mut self, now: Duration, to: MemberId, answer: &Message) {
-        self.buckets[to.as_usize()].charge(now, get_control_answer_cost(answer), PEER_RATE);
+        self.buckets[to.as_usize()].charge(now, get_control_answer_cost(answer), self.peer_rate);
     }
 
     fn create_probe(&self, now: Duration, to: MemberId) -> MemberOutput {
@@ -200,9 +204,8 @@ impl PeerBudgets {
                 *answer_count -= 1;
                 continue;
             }
-            let bucket = &mut self.buckets[to.as_usize()];
             // The other half stays free, so that no answer causes the loss of the next request.
-            if try_charge(bucket, now, byte_count, REQUEST_BURST / 2) {
+            if self.try_charge(now, to, byte_count, REQUEST_BURST / 2) {
                 self.peers[to.as_usize()].answer_count -= 1;
                 self.answer_bucket.charge(now, byte_count, self.answer_rate);
                 let is_sent_now = matches!(answer, Output::Send { .. });
@@ -211,7 +214,7 @@ impl PeerBudgets {
                     is_sent_now.then(|| self.start_probe(now, to)).flatten(),
                 ));
             }
-            let ready_at = bucket.get_ready_time(REQUEST_BURST / 2);
+            let ready_at = self.buckets[to.as_usize()].get_ready_time(REQUEST_BURST / 2);
             (self.deferred_answers.entry(ready_at).or_default()).push((to, byte_count, answer));
         }
         None
@@ -232,7 +235,7 @@ impl PeerBudgets {
         byte_count: usize,
     ) -> Option<MemberOutput> {
         let refund = MAX_CHUNK_BYTES.saturating_sub(byte_count.max(MIN_CHUNK_COST));
-        self.buckets[to.as_usize()].refund(refund, PEER_RATE);
+        self.buckets[to.as_usize()].refund(refund, self.peer_rate);
         self.answer_bucket.refund(refund, self.answer_rate);
         self.start_probe(now, to)
     }

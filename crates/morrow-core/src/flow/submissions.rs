@@ -122,21 +122,8 @@ impl SubmissionQueue {
     /// otherwise keep it waiting for ever.
     pub fn pop_overtaken(&mut self, time: Duration) -> Option<Ticket> {
         self.clients.front().filter(|queue| queue.is_own_bank)?;
-        self.pop_older(time, |queue| !queue.is_own_bank)
-    }
-
-    /// Removes a submission of any client from before `time`.
-    pub fn pop_overdue(&mut self, time: Duration) -> Option<Ticket> {
-        self.pop_older(time, |_| true)
-    }
-
-    fn pop_older(
-        &mut self,
-        time: Duration,
-        is_selected: fn(&ClientQueue) -> bool,
-    ) -> Option<Ticket> {
         let (position, submission) = (self.clients.iter_mut().enumerate())
-            .filter(|(_, queue)| is_selected(queue))
+            .filter(|(_, queue)| !queue.is_own_bank)
             .find_map(|(position, queue)| {
                 Some((
                     position,

@@ -64,7 +64,7 @@ pub(super) fn admit_submissions(
             if is_group_valid || verify(std::slice::from_ref(submission)) {
                 valid.push(submission);
             } else {
-                invalid.push(submission.0);
+                invalid.push(submission.clone());
             }
         }
     }

@@ -137,7 +137,13 @@ fn admit_arrival(io: &Context, table: &mut LaneTable, arrival: &Arrival) -> Resu
     }
     // Each repetition of a shard is forwarded again.
     let is_shard = matches!(arrival, Arrival::Shard(_));
-    (table.budgets).try_charge(io, id.lane, if is_shard { charge } else { increase })?;
+    let payment = if is_shard { charge } else { increase };
+    if slot.is_none() && table.availability.is_available(&id) {
+        // It has arrived late, and would otherwise be fetched and arrive again.
+        table.budgets.force_charge(io, id.lane, payment);
+    } else {
+        table.budgets.try_charge(io, id.lane, payment)?;
+    }
     if increase.cost > 0 {
         table.reserve_slot(io, id, charge);
     }

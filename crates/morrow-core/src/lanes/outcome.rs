@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use morrow_crypto::Digest;
-use morrow_types::{Batch, BatchId, Fragment, HashedBatch, TransferList, ValidatorIndex};
+use morrow_types::{Batch, BatchId, Fragment, HashedBatch, Transfer, TransferList, ValidatorIndex};
 
 use crate::io::Ticket;
 
@@ -18,7 +18,7 @@ pub(crate) struct AdmissionOutcome {
     /// The validly signed transfers, and the ticket of each.
     pub transfers: TransferList,
     pub tickets: Vec<Ticket>,
-    pub invalid: Vec<Ticket>,
+    pub invalid: Vec<(Ticket, Transfer)>,
 }
 
 pub(crate) struct BatchOutcome {

@@ -15,7 +15,7 @@ use super::table::LaneTable;
 use crate::body::Placement;
 
 use crate::flow::cost::Charge;
-use crate::flow::get_congestion_delay;
+use crate::flow::{FlowController, RepeatTable};
 use crate::io::{BatchStage, Context, Event, Refusal, Ticket};
 use crate::pacemaker::delays::get_retransmission_timeout;
 
@@ -38,6 +38,20 @@ struct SentBatch {
     created_at: Duration,
     sent_at: Duration,
     retransmission_count: u32,
+}
+
+impl SentBatch {
+    /// Yields each ticket that awaits this batch, with the index of its transfer and that transfer.
+    fn take_tickets(
+        &self,
+        repeats: &mut RepeatTable,
+    ) -> impl Iterator<Item = (usize, Ticket, TransferRef<'_>)> {
+        let submissions = self.tickets.iter().zip(self.batch.transfers.iter());
+        (submissions.enumerate()).flat_map(|(index, (ticket, transfer))| {
+            let tickets = std::iter::once(*ticket).chain(repeats.take_repeats(transfer));
+            tickets.map(move |ticket| (index, ticket, transfer))
+        })
+    }
 }
 
 pub(super) struct OwnLane {
@@ -80,14 +94,12 @@ impl OwnLane {
         self.sent.insert(index, sent);
     }
 
-    pub fn into_submissions(self) -> Vec<(Ticket, Transfer)> {
+    pub fn into_submissions(self, repeats: &mut RepeatTable) -> Vec<(Ticket, Transfer)> {
         let mut submissions = Vec::new();
-        for SentBatch { batch, tickets, .. } in self.sent.into_values() {
-            let transfers = batch
-                .transfers
-                .iter()
-                .map(|transfer| transfer.to_transfer());
-            submissions.extend(tickets.into_iter().zip(transfers));
+        for sent in self.sent.into_values() {
+            let tickets = sent.take_tickets(repeats);
+            submissions
+                .extend(tickets.map(|(_, ticket, transfer)| (ticket, transfer.to_transfer())));
         }
         submissions
     }
@@ -132,35 +144,23 @@ impl OwnLane {
         self.progress_at = now;
     }
 
-    /// Widens the window for the own batch `id`, which has just become proposable.
-    pub fn widen_window(&self, io: &Context, table: &mut LaneTable, id: &BatchId) {
+    /// Tells `flow` how long the own batch `id`, which has just become proposable, has taken.
+    pub fn report_delivery(&self, io: &Context, flow: &mut FlowController, id: &BatchId) {
         if let Some(sent) = self.sent.get(&id.index).filter(|sent| sent.batch.id == *id) {
             let byte_count = sent.batch.get_byte_count();
             let charge = Charge::for_batch(&io.network, byte_count, sent.tickets.len());
-            (table.budgets.congestion_window).record_delivery(
-                io,
-                charge.cost,
-                io.now - sent.created_at,
-            );
+            flow.record_delivery(charge.cost, io.now - sent.created_at);
         }
     }
 
-    /// Narrows the window if a batch of this run is late. One of an earlier run may be abandoned.
-    /// Returns whether a batch has waited long enough to look for queues.
-    pub fn narrow_window(&self, io: &Context, table: &mut LaneTable) -> bool {
+    /// Returns the age of the oldest batch that is not proposable. One of an earlier run does not
+    /// count, because it may be abandoned.
+    pub fn get_undelivered_age(&self, io: &Context, table: &LaneTable) -> Duration {
         let first_index = table.get_store(io.index).get_ordered_index() + 1;
         let oldest = self.sent.range(first_index..).find(|(_, sent)| {
             !sent.tickets.is_empty() && !table.availability.is_proposable(&sent.batch.id)
         });
-        if let Some((_, sent)) = oldest {
-            let pending_cost = table.budgets.get_window_cost(io.index);
-            (table.budgets.congestion_window).record_wait(
-                io,
-                pending_cost,
-                io.now - sent.created_at,
-            );
-        }
-        oldest.is_some_and(|(_, sent)| io.now > sent.created_at + get_congestion_delay(io) / 2)
+        oldest.map_or(Duration::ZERO, |(_, sent)| io.now - sent.created_at)
     }
 
     pub fn record_pending_index(&mut self, io: &Context, from: ValidatorIndex, index: u64) {
@@ -234,18 +234,18 @@ impl OwnLane {
     pub fn resolve_tickets(
         &mut self,
         io: &mut Context,
+        repeats: &mut RepeatTable,
         block: &DurableBlock,
         placements: &[(BatchId, Vec<Placement>)],
     ) -> Resolutions {
         let ordered_index = (block.lane_indexes.get(io.index.as_usize())).map_or(0, |index| *index);
         let expired_index = io.network.get_expired_index(block.certified.header.view);
         let mut resolutions = Resolutions::default();
-        for (_, SentBatch { batch, tickets, .. }) in
-            self.sent.extract_if(..=ordered_index, |_, _| true)
-        {
+        for (_, sent) in self.sent.extract_if(..=ordered_index, |_, _| true) {
+            let (batch, tickets) = (&sent.batch, sent.take_tickets(repeats));
             if block.finality.is_none() && batch.id.index > expired_index {
-                let transfers = batch.transfers.iter().map(TransferRef::to_transfer);
-                (resolutions.lookups).extend(tickets.into_iter().zip(transfers));
+                let lookups = tickets.map(|(_, ticket, transfer)| (ticket, transfer.to_transfer()));
+                resolutions.lookups.extend(lookups);
                 continue;
             }
             let placed = placements.iter().find(|(id, _)| *id == batch.id);
@@ -262,9 +262,7 @@ impl OwnLane {
                     .get_id_age(created_ms, block.certified.header.timestamp_ms)
                     == IdAge::Expired
             };
-            for (index, (ticket, transfer)) in
-                tickets.into_iter().zip(batch.transfers.iter()).enumerate()
-            {
+            for (index, ticket, transfer) in tickets {
                 match placed.and_then(|(_, placed)| placed.get(index)) {
                     Some(Placement::At(position)) => resolutions.receipts.push((ticket, *position)),
                     Some(Placement::Dropped) => {

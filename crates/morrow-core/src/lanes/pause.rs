@@ -10,26 +10,11 @@ use morrow_types::Message;
 use crate::io::{Context, DeltaPercent};
 use crate::log::DownloadLag;
 use crate::pacemaker::flow::{
-    PAUSE_DELAY, PAUSE_EXTENSION, PAUSE_REPEAT_PERIOD, PAUSE_TIMEOUT, SHORT_LAG_PAUSE_DELAY,
-    SHORT_LAG_RETRY_DELAY, SHORT_LAG_TIMEOUT,
+    PAUSE_DELAY, PAUSE_TIMEOUT, SHORT_LAG_PAUSE_DELAY, SHORT_LAG_RETRY_DELAY, SHORT_LAG_TIMEOUT,
 };
-
-/// A smaller block does not show that the lanes work without this validator's reports.
-const MIN_LARGE_BLOCK_BYTES: u64 = 32 << 10;
-
-/// A catch-up of fewer blocks does not show the capacity of the link.
-const MIN_MEASURED_LAG: u64 = 16;
-
-/// The current measurement of a catch-up: the lag at its start, and the blocks committed since.
-#[derive(Default)]
-struct CatchUpProgress {
-    max_lag: u64,
-    block_count: u64,
-}
 
 #[derive(Default)]
 pub(crate) struct LiveDataPause {
-    progress: CatchUpProgress,
     /// Since when the validator has had a lag.
     lagging_since: Option<Duration>,
     /// The same for a backlog. Each new block is one for a moment, until its download starts.
@@ -39,12 +24,7 @@ pub(crate) struct LiveDataPause {
     /// The lowest lag of this pause since its latest backlog, and when that was reached.
     min_lag: Option<(DownloadLag, Duration)>,
     is_active: bool,
-    /// When the pause started, or the validator last had a backlog.
-    downloading_at: Duration,
-    /// How long the pause outlasts that.
-    extension: Duration,
     ended_at: Option<Duration>,
-    large_block_at: Duration,
 }
 
 impl LiveDataPause {
@@ -52,32 +32,9 @@ impl LiveDataPause {
         self.is_active
     }
 
-    /// Call for each durable block, with the number of blocks that the validator then lacks.
-    ///
-    /// Shards take 1.5 times the bytes of a block. A link that carries them gains one block in three,
-    /// so a slower catch-up extends the pause: a return to live data would fail.
-    pub fn record_block(&mut self, io: &Context, transfer_bytes: u64, lag: u64) {
-        if transfer_bytes >= MIN_LARGE_BLOCK_BYTES {
-            self.large_block_at = io.now;
-        }
-        self.progress.block_count += 1;
-        let gain = self.progress.max_lag.saturating_sub(lag);
-        if self.is_active && gain >= MIN_MEASURED_LAG && self.progress.block_count > 3 * gain {
-            self.extension = io.get_delay(PAUSE_EXTENSION);
-        }
-        if gain == 0 || gain >= MIN_MEASURED_LAG {
-            self.progress = CatchUpProgress {
-                max_lag: lag,
-                block_count: 0,
-            };
-        }
-    }
-
-    /// Starts, renews or ends the pause.
-    ///
-    /// A validator that needs another pause soon after one has ended cannot carry the live data. It
-    /// follows by downloads for a while, unless the load falls or the lanes wait for it.
-    pub fn update_state(&mut self, io: &mut Context, lag: Option<DownloadLag>) {
+    /// Starts, renews or ends the pause. If live data `is_draining` at a validator with a `lag`, its
+    /// link cannot carry that data, and the pause starts at once.
+    pub fn update_state(&mut self, io: &mut Context, lag: Option<DownloadLag>, is_draining: bool) {
         self.lagging_since = lag.map(|_| self.lagging_since.unwrap_or(io.now));
         self.backlog_since =
             (lag == Some(DownloadLag::Backlog)).then(|| self.backlog_since.unwrap_or(io.now));
@@ -86,15 +43,13 @@ impl LiveDataPause {
         };
         let has_backlog = has_lasted(self.backlog_since, PAUSE_DELAY);
         if !self.is_active {
-            let has_short_lag = has_lasted(self.lagging_since, SHORT_LAG_PAUSE_DELAY)
+            let has_short_lag = (has_lasted(self.lagging_since, SHORT_LAG_PAUSE_DELAY)
+                || (is_draining && lag.is_some()))
                 && !self.has_ended_within(io, SHORT_LAG_RETRY_DELAY);
             if !has_backlog && !has_short_lag {
                 return;
             }
-            let is_repeated = self.has_ended_within(io, PAUSE_REPEAT_PERIOD);
-            self.extension = io.get_delay(PAUSE_EXTENSION) * u32::from(is_repeated);
             (self.is_active, self.request_at, self.min_lag) = (true, io.now, None);
-            self.downloading_at = io.now;
         }
         self.min_lag = lag.map(|lag| match self.min_lag {
             Some(min) if min.0 <= lag && !has_backlog => min,
@@ -103,11 +58,7 @@ impl LiveDataPause {
         // On slow paths each download outlasts several blocks, and only live data ends that lag.
         let is_gaining =
             (self.min_lag).is_some_and(|(_, time)| io.now < time + io.get_delay(SHORT_LAG_TIMEOUT));
-        let is_extended = io.now < self.downloading_at + self.extension
-            && (lag.is_some() || io.now < self.large_block_at + io.get_block_interval() * 2);
-        if has_backlog {
-            self.downloading_at = io.now;
-        } else if !is_gaining && !is_extended {
+        if !is_gaining {
             (self.is_active, self.ended_at) = (false, Some(io.now));
             self.lagging_since = None;
             return io.broadcast(Message::PauseLiveData(false));
@@ -152,8 +103,8 @@ mod tests {
         let (mut pause, mut paused_seconds) = (LiveDataPause::default(), Vec::new());
         for (second, block_count) in (0..).zip(block_counts) {
             io.now = Duration::from_secs(second);
-            pause.update_state(&mut io, Some(DownloadLag::Backlog));
-            pause.update_state(&mut io, Some(DownloadLag::Blocks(block_count)));
+            pause.update_state(&mut io, Some(DownloadLag::Backlog), false);
+            pause.update_state(&mut io, Some(DownloadLag::Blocks(block_count)), false);
             paused_seconds.extend(pause.is_active().then_some(second));
         }
         paused_seconds
@@ -165,19 +116,5 @@ mod tests {
         assert_eq!(list_paused_seconds(falling), Vec::from_iter(3..60));
         let constant = std::iter::repeat_n(4, 26);
         assert_eq!(list_paused_seconds(constant), Vec::from_iter(3..18));
-    }
-
-    #[test]
-    fn only_a_slow_catch_up_extends_the_first_pause() {
-        for (blocks_per_gain, expected_extension) in [(2, false), (3, false), (4, true)] {
-            let (mut io, mut pause) = (create_context(), LiveDataPause::default());
-            for lag in (1..=40).rev().flat_map(|lag| vec![lag; blocks_per_gain]) {
-                io.now += Duration::from_millis(200);
-                pause.update_state(&mut io, Some(DownloadLag::Backlog));
-                pause.record_block(&io, MIN_LARGE_BLOCK_BYTES, lag);
-            }
-            pause.update_state(&mut io, None);
-            assert_eq!(pause.is_active(), expected_extension, "{blocks_per_gain}");
-        }
     }
 }

@@ -137,8 +137,7 @@ impl Log {
         if let Some(height) = sync.jump_height {
             heights.push(height);
         } else if sync.network_height > durable_height
-            && (sync.network_height > self.tip.height.plus(sync.max_live_lag)
-                || !sync.is_window_complete()
+            && (!sync.is_window_complete()
                 || !is_sequencing
                 || durable_height < io.network.get_handover_height()
                 || sync.downloads.has_above(durable_height)

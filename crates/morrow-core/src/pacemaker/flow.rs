@@ -3,7 +3,13 @@
 
 use std::time::Duration;
 
-use crate::io::DeltaPercent;
+use crate::io::{Context, DeltaPercent};
+
+/// Returns `delay` for a Δ of at least 100 ms. A shorter wait shows no congestion, because Δ may be
+/// set below the real delay of the links.
+pub fn get_flow_delay(io: &Context, delay: DeltaPercent) -> Duration {
+    (io.get_delay(delay)).max(delay.to_duration(Duration::from_millis(100)))
+}
 
 /// The size of an owner's token bucket. It holds the transfers of one short interval.
 pub const OWNER_BURST: DeltaPercent = DeltaPercent(300);
@@ -14,11 +20,17 @@ pub const MAX_FORCED_DEBT: DeltaPercent = DeltaPercent(2000);
 /// A lane's window holds its traffic of this period, which is about three times what a batch takes
 /// to become available.
 pub const WINDOW_PERIOD: DeltaPercent = DeltaPercent(750);
-/// An own batch that is not proposable after this time shows congestion. Faulty validators alone
-/// delay it by less.
-pub const MAX_DELIVERY_DELAY: DeltaPercent = DeltaPercent(2 * WINDOW_PERIOD.0);
-/// A shorter delay shows no congestion, because Δ may be set below the real delay of the links.
-pub const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(1500);
+/// How long a sign of congestion counts. Otherwise the clients' backlogs would refill a queue as
+/// soon as it has become shorter.
+pub const CONGESTION_MEMORY: DeltaPercent = DeltaPercent(3000);
+/// A final block that is not durable after this time is late.
+pub const MAX_BLOCK_LAG: DeltaPercent = DeltaPercent(1000);
+/// The least time between two grants of one validator.
+pub const GRANT_PERIOD: DeltaPercent = DeltaPercent(500);
+/// After t times this long without a late block, the network's rate has grown by e^(t^2 / 2).
+pub const RATE_RECOVERY_TIME: DeltaPercent = DeltaPercent(3000);
+/// The least time between two updates of the flow controller.
+pub const FLOW_UPDATE_GAP: DeltaPercent = DeltaPercent(50);
 /// The submission queue holds what the lane can send in this time, and further transfers get `busy`.
 /// Clients learn of a queue only from that answer, so it is no longer than a full bucket needs.
 pub const MAX_QUEUE_DELAY: DeltaPercent = OWNER_BURST;
@@ -35,12 +47,10 @@ pub const SHORT_LAG_PAUSE_DELAY: DeltaPercent = DeltaPercent(3000);
 pub const SHORT_LAG_TIMEOUT: DeltaPercent = DeltaPercent(15_000);
 /// The time that live data then gets to close it.
 pub const SHORT_LAG_RETRY_DELAY: DeltaPercent = DeltaPercent(8000);
-/// A pause that starts this soon after another one is extended.
-pub const PAUSE_REPEAT_PERIOD: DeltaPercent = DeltaPercent(15_000);
-/// How long an extended pause outlasts the catch-up. A failed return to live data can cost 200Δ.
-pub const PAUSE_EXTENSION: DeltaPercent = DeltaPercent(60_000);
 /// A pause ends after this time unless it is renewed, because the message that ends it may be lost.
 pub const PAUSE_TIMEOUT: DeltaPercent = DeltaPercent(2000);
+/// A queue of live data counts as drained once none of it has arrived for this long.
+pub const DRAIN_TIMEOUT: DeltaPercent = DeltaPercent(500);
 /// The size of the token bucket for bulk answers.
 pub const ANSWER_BURST: DeltaPercent = DeltaPercent(50);
 /// A peer gets no bulk answer while an earlier one has been on its way for this long.
@@ -78,6 +88,8 @@ pub const MAX_POOLING_DELAY: DeltaPercent = DeltaPercent(100);
 pub const VERIFICATION_LEAD: DeltaPercent = DeltaPercent(25);
 /// Under heavy load, how long a validator leaves a batch's work to those that are assigned to it.
 pub const STANDBY_DELAY: DeltaPercent = DeltaPercent(150);
+/// The most that slow signature checks add to that time.
+pub const MAX_STANDBY_EXTENSION: DeltaPercent = DeltaPercent(600);
 
 /// A longer average time from a block's finality to its durability shows that this validator, or
 /// over a third of all, cannot carry the load.

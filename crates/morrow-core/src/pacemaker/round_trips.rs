@@ -73,11 +73,6 @@ impl RoundTripMonitor {
         self.slowest_delay
     }
 
-    /// Returns how long the latest answer of `peer` took.
-    pub fn get_answer_time(&self, peer: ValidatorIndex) -> Duration {
-        self.peers[peer.as_usize()].answer_times[0]
-    }
-
     pub fn is_voting(&self, peer: ValidatorIndex) -> bool {
         self.peers[peer.as_usize()].processing_delay.is_some()
     }

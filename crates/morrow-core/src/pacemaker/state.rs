@@ -347,13 +347,6 @@ impl Pacemaker {
         RESEND_PERIOD.to_duration(self.get_delay_estimate(io))
     }
 
-    /// Returns how far the link to `peer` alone exceeds a round trip of 2Δ.
-    pub fn get_link_excess(&self, io: &Context, peer: ValidatorIndex) -> Duration {
-        self.round_trips
-            .get_answer_time(peer)
-            .saturating_sub(io.get_delay(ROUND_TRIP))
-    }
-
     pub fn set_combining_start(&mut self, started_at: Option<Duration>) {
         self.combining_since = started_at;
     }

@@ -99,6 +99,7 @@ impl Validator {
                 .map(|time| time.as_millis() as u64),
             flow: FlowStatus {
                 upload_bytes_per_second: budgets.get_total_rate(),
+                credit_bytes_per_second: budgets.get_allowance().network_rate,
                 data_usage_bytes_per_second: budgets.get_total_usage(),
                 retained_bytes: self.lanes.get_retained_bytes(),
                 is_work_divided: self.lanes.is_work_divided(),

@@ -155,6 +155,19 @@ fn signature_checks_are_divided_under_heavy_load_and_survive_f_silent_validators
 }
 
 #[test]
+fn slow_signature_checks_do_not_start_the_standby_validators() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(2_000_000);
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.start(index));
+    cluster.run_for(2200);
+    cluster.job_duration = std::time::Duration::from_millis(160);
+    saturate_lanes(&mut cluster, VALIDATOR_COUNT, 6);
+    let check_count = saturate_lanes(&mut cluster, VALIDATOR_COUNT, 3);
+    assert!(cluster.get_status(0).flow.is_work_divided);
+    assert!(check_count < 8.0, "check_count={check_count}");
+}
+
+#[test]
 fn standby_validators_forward_shards_only_if_assigned_ones_withhold_theirs() {
     let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
     let change = &mut Arc::make_mut(&mut cluster.genesis).change;

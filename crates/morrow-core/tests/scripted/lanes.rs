@@ -148,8 +148,8 @@ fn owner_moves_its_lane_once_the_forks_that_fill_every_window_expire() {
 fn full_queue_refuses_at_once() {
     let mut cluster = Cluster::new(4, Parameters::default());
     cluster.start(0);
-    let transfer = cluster.create_large_transfer();
-    let tickets: Vec<Ticket> = (0..3600).map(|_| cluster.submit(0, &transfer)).collect();
+    let transfers = Vec::from_iter((0..3600).map(|_| cluster.create_large_transfer()));
+    let tickets = Vec::from_iter(transfers.iter().map(|transfer| cluster.submit(0, transfer)));
     // The lane sends about 1,800 of them in 3Δ.
     assert_eq!(cluster.answers.get(&tickets[1800]), None);
     assert_eq!(

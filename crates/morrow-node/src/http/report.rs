@@ -169,6 +169,7 @@ impl Reporter {
             ("upload_limit_bytes_per_second", "The data budget of all lanes together.", status.flow.upload_bytes_per_second as f64),
             ("data_usage_bytes_per_second", "What recent blocks have used of the data budget.", status.flow.data_usage_bytes_per_second as f64),
             ("work_divided", "1 if a part of the signature checks and shards is left to peers.", status.flow.is_work_divided.into()),
+            ("data_credit_bytes_per_second", "The part of the data budget for which the validators grant credit.", status.flow.credit_bytes_per_second as f64),
             ("too_slow", "1 if final blocks take so long to become durable that the load exceeds the capacity.", status.flow.is_too_slow.into()),
             ("skipped_proposers", "Validators whose turns as a proposer are skipped.", status.peers.iter().filter(|peer| peer.is_skipped).count() as f64),
             ("finalized_height", "The highest sequenced block.", status.finalized_height.0 as f64),

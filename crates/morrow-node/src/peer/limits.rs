@@ -54,7 +54,7 @@ impl MeshLimits {
             Channel::Control => Self {
                 read_bytes: 8 * 1024,
                 queue_bytes: MIB,
-                cost_per_second: (128 * MIB / count).min(8 * MIB),
+                cost_per_second: (64 * MIB / count).clamp(MIB / 4, 8 * MIB),
                 extra_burst_cost: 0,
                 pause,
                 liveness,
@@ -82,24 +82,12 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_both_channels_together_can_fill_a_link() {
+    fn hostile_peers_cannot_fill_a_link_within_their_limits() {
         let budget = morrow_types::DEFAULT_DATA_BUDGET;
         let [control, bulk] = [Channel::Control, Channel::Bulk]
             .map(|channel| MeshLimits::new(channel, 150, &Parameters::default(), budget));
         let byte_rate = 49 * (control.cost_per_second + bulk.cost_per_second);
-        assert!(byte_rate < 1_000_000_000 / 8, "known issue");
-    }
-
-    #[test]
-    fn hostile_peers_cannot_fill_a_link_within_their_limits() {
-        let limits = MeshLimits::new(
-            Channel::Bulk,
-            150,
-            &Parameters::default(),
-            morrow_types::DEFAULT_DATA_BUDGET,
-        );
-        let link_bytes_per_second = 1_000_000_000 / 8;
-        assert!(49 * limits.cost_per_second < link_bytes_per_second);
+        // TCP and TLS leave 94% of 1 Gbit/s.
+        assert!(byte_rate < 940_000_000 / 8, "byte_rate={byte_rate}");
     }
 }

@@ -1,0 +1,236 @@
+//! The flow controller: load signals in, an allowance out.
+//!
+//! Two kinds of credit keep the lanes within what the real links and machines carry.
+//!
+//! - Reports are credit for one lane. Its *window* holds the batches that are not proposable, and a
+//!   lane may have as much in it as it has recently delivered, plus a *headroom* for growth. The
+//!   headroom is withdrawn while its batches wait in a queue.
+//! - A batch needs only its fastest receivers, but a durable block needs a quorum that has sequenced
+//!   it. `network_credit` slows all lanes to the rate of that quorum.
+
+use std::time::Duration;
+
+use morrow_types::{MAX_TRANSFER_BYTES, ValidatorIndex};
+
+use super::cost::{Charge, get_cost_rate, get_period_cost, scale_cost};
+use super::limits::LaneLimits;
+use super::network_credit::NetworkCredit;
+use super::signals::LoadSignals;
+use crate::io::Context;
+use crate::pacemaker::delays::DELAY_BOUND;
+use crate::pacemaker::flow::{CONGESTION_MEMORY, WINDOW_PERIOD, get_flow_delay};
+
+/// The limit on the initial headroom of all lanes together. The clients of an overload fill it before any
+/// owner has a late batch.
+const MAX_TOTAL_HEADROOM: usize = 4 << 20;
+/// What that limit leaves to one lane at least, so that a step of its traffic is not refused.
+const MIN_LANE_HEADROOM: usize = 280_000;
+
+/// What the lanes may send until the next update. All sizes are costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Allowance {
+    /// The rate of all lanes together. It is at most the data budget.
+    pub network_rate: usize,
+    /// A lane's window holds what the lane has delivered in this time.
+    pub window_period: Duration,
+    /// What the own lane's window holds beyond that.
+    pub headroom: usize,
+    /// The delivery time of the own batches, while they wait in a queue.
+    pub congested_delay: Option<Duration>,
+}
+
+impl Allowance {
+    /// Returns the rate of the own lane if it keeps a window of `window_cost` full.
+    pub fn estimate_window_rate(&self, window_cost: usize) -> usize {
+        get_cost_rate(
+            window_cost,
+            self.congested_delay.unwrap_or(self.window_period),
+        )
+    }
+}
+
+pub(crate) struct FlowController {
+    network_credit: NetworkCredit,
+    min_headroom: usize,
+    initial_headroom: usize,
+    /// What receivers allow.
+    max_headroom: usize,
+    /// The cost of the latest proposable own batch.
+    delivery_cost: usize,
+    /// The time from the creation of that batch until it became proposable.
+    delivery_delay: Duration,
+    /// The longest such time since the previous update.
+    max_delivery_delay: Duration,
+    congested_until: Duration,
+}
+
+impl FlowController {
+    pub fn new(io: &Context, limits: &LaneLimits, data_budget: usize) -> Self {
+        let lane_count = io.network.validator_count;
+        // A batch takes at most a third of the window, and must hold the largest transfer.
+        let min_headroom = 3 * Charge::for_batch(&io.network, MAX_TRANSFER_BYTES, 1).cost;
+        let budget_cost = get_period_cost(data_budget, get_flow_delay(io, WINDOW_PERIOD));
+        Self {
+            network_credit: NetworkCredit::new(io, data_budget),
+            min_headroom,
+            max_headroom: limits.base_window_bytes,
+            delivery_cost: 0,
+            initial_headroom: (MAX_TOTAL_HEADROOM / lane_count)
+                .max(MIN_LANE_HEADROOM)
+                .min(budget_cost / lane_count)
+                .max(min_headroom)
+                .min(limits.base_window_bytes),
+            delivery_delay: Duration::ZERO,
+            max_delivery_delay: Duration::ZERO,
+            congested_until: Duration::ZERO,
+        }
+    }
+
+    /// Call when an own batch of `cost` becomes proposable, `delay` after its creation.
+    pub fn record_delivery(&mut self, cost: usize, delay: Duration) {
+        (self.delivery_cost, self.delivery_delay) = (cost, delay);
+        self.max_delivery_delay = self.max_delivery_delay.max(delay);
+    }
+
+    /// Takes the cost per second that a validator with a backlog can sequence.
+    pub fn receive_credit(&mut self, io: &Context, from: ValidatorIndex, rate: u32) {
+        self.network_credit.record_grant(io, from, rate);
+    }
+
+    /// Broadcasts this validator's credit if it has a backlog, and returns the new allowance.
+    pub fn update_allowance(&mut self, io: &mut Context, signals: &LoadSignals) -> Allowance {
+        // A delivery takes up to two round trips.
+        let window_period = get_flow_delay(io, WINDOW_PERIOD) + signals.round_trip_excess * 2;
+        let delay = std::mem::take(&mut self.max_delivery_delay).max(signals.undelivered_age);
+        // Less data does not shorten a slow sync, and a batch can wait for two of them.
+        let queue_delay = delay.saturating_sub(signals.data_sync_delay * 2);
+        // Faulty validators alone delay a batch by less than the first threshold. A full window
+        // takes one period, so a lane stays above the second for as long as it is limited.
+        let max_delay = if io.now < self.congested_until {
+            window_period * 2 / 3
+        } else {
+            window_period * 2
+        };
+        if queue_delay > max_delay {
+            self.congested_until = io.now + get_flow_delay(io, CONGESTION_MEMORY);
+        }
+        let is_congested = io.now < self.congested_until;
+        let latest_delay = self.delivery_delay.max(signals.undelivered_age);
+        let headroom = if is_congested {
+            self.min_headroom
+        } else {
+            // What the network would have carried until the latest batch was late, at its speed.
+            let spare_time = max_delay.saturating_sub(latest_delay);
+            scale_cost(self.delivery_cost, spare_time, latest_delay).max(self.initial_headroom)
+        };
+        Allowance {
+            network_rate: self.network_credit.update_rate(io, signals),
+            window_period,
+            headroom: headroom.min(self.max_headroom),
+            congested_delay: is_congested.then(|| latest_delay.max(io.get_delay(DELAY_BOUND))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Model;
+    use morrow_types::{Genesis, Parameters};
+
+    use super::*;
+    use crate::io::Now;
+
+    const DATA_BUDGET: usize = 64_000_000;
+    const THROUGHPUT: usize = 10_000_000;
+
+    struct Fixture {
+        io: Context,
+        controller: FlowController,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+            let (network, index) = (genesis.to_network(), ValidatorIndex(0));
+            let io = Context::new(network, index, [0; 32], Duration::ZERO, Now::default());
+            let controller = FlowController::new(&io, &LaneLimits::new(&network), DATA_BUDGET);
+            Self { io, controller }
+        }
+
+        /// Returns the network's rate after `duration_ms` in which the peers repeat `grants`.
+        fn run_for(&mut self, duration_ms: u64, lag_ms: u64, grants: &[u32]) -> usize {
+            let signals = LoadSignals {
+                throughput: THROUGHPUT,
+                durability_lag: Duration::from_millis(lag_ms),
+                ..LoadSignals::default()
+            };
+            let mut network_rate = 0;
+            for _ in 0..duration_ms / 50 {
+                self.io.now += Duration::from_millis(50);
+                for (peer, rate) in (1..).zip(grants) {
+                    (self.controller).receive_credit(&self.io, ValidatorIndex(peer), *rate);
+                }
+                network_rate = self
+                    .controller
+                    .update_allowance(&mut self.io, &signals)
+                    .network_rate;
+            }
+            network_rate
+        }
+    }
+
+    #[test]
+    fn low_grant_has_no_effect_while_blocks_are_on_time() {
+        assert_eq!(Fixture::new().run_for(10_000, 900, &[0]), DATA_BUDGET);
+    }
+
+    #[test]
+    fn stall_without_a_backlog_keeps_the_whole_budget() {
+        assert_eq!(Fixture::new().run_for(10_000, 20_000, &[]), DATA_BUDGET);
+    }
+
+    #[test]
+    fn high_grant_does_not_hide_the_grant_of_a_needed_validator() {
+        let rate = Fixture::new().run_for(100, 2000, &[u32::MAX, 5_000_000]);
+        assert_eq!(rate, 3_000_000);
+    }
+
+    #[test]
+    fn false_grant_counts_only_as_far_as_the_lag_confirms_it_and_down_to_a_floor() {
+        assert!(Fixture::new().run_for(60_000, 1100, &[0]) > THROUGHPUT * 2 / 3);
+        assert_eq!(
+            Fixture::new().run_for(60_000, 60_000, &[0]),
+            DATA_BUDGET / 64
+        );
+    }
+
+    #[test]
+    fn rate_stays_near_the_grant_after_a_backlog_and_then_returns_to_the_budget() {
+        let mut fixture = Fixture::new();
+        fixture.run_for(100, 2000, &[5_000_000]);
+        assert!((4_500_000..5_000_000).contains(&fixture.run_for(1000, 0, &[])));
+        assert_eq!(fixture.run_for(7000, 0, &[]), DATA_BUDGET);
+    }
+
+    #[test]
+    fn late_batch_shows_congestion_unless_the_path_or_the_disk_explains_it() {
+        for (excess_ms, sync_ms, expected) in [(0, 0, true), (2000, 0, false), (0, 2000, false)] {
+            let Fixture {
+                mut io,
+                mut controller,
+            } = Fixture::new();
+            let signals = LoadSignals {
+                undelivered_age: Duration::from_secs(5),
+                round_trip_excess: Duration::from_millis(excess_ms),
+                data_sync_delay: Duration::from_millis(sync_ms),
+                ..LoadSignals::default()
+            };
+            let allowance = controller.update_allowance(&mut io, &signals);
+            assert_eq!(
+                allowance.headroom < MIN_LANE_HEADROOM,
+                expected,
+                "{allowance:?}"
+            );
+        }
+    }
+}
