@@ -1,4 +1,4 @@
-"""The overload checks catch planted growth, peaks, slow views, poor service and a weak generator."""
+"""The overload checks catch growth, peaks, slow views, poor service and a weak generator."""
 
 import unittest
 from collections.abc import Callable

@@ -108,7 +108,7 @@ mod tests {
             pacer.acquire_bytes(client_index, 1000).await;
             piece_counts[client_index].update(|count| count + 1);
         };
-        let streams = futures::future::join_all([0, 1, 2, 2, 2, 2].map(|index| run_stream(index)));
+        let streams = futures::future::join_all([0, 1, 2, 2, 2, 2].map(&run_stream));
         tokio::time::timeout(Duration::from_secs(40), streams)
             .await
             .unwrap_err();
