@@ -37,7 +37,7 @@ fn every_design_attributes_each_invalid_vote_in_every_placement() {
 fn counts_out_of_range_are_usage_errors() {
     for (arguments, expected) in [
         ("--validators 150 --invalid 50", "tolerate at most 49"),
-        ("--validators 3", "4..=300"),
+        ("--validators 3", "4..=640"),
     ] {
         let output = run_benchmark(arguments);
         assert_eq!(output.status.code(), Some(2));
