@@ -229,6 +229,17 @@ def test_sink_that_is_paused_in_a_transaction_does_not_block_another(
     assert check_rows(devnet, postgres) == 2
 
 
+def test_restart_does_not_wait_for_the_lock_of_the_schema(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    postgres.crash_server()
+    postgres.start_server("-c max_prepared_transactions=1")
+    lock = int.from_bytes(b"morrow")
+    postgres.run_query(f"BEGIN; SELECT pg_advisory_xact_lock({lock}); PREPARE TRANSACTION 'paused'")
+    assert run_sink(devnet.directory, postgres.url, 2) == ""
+
+
 def test_unresponsive_database_connection_ends_at_the_timeout(
     devnet: Devnet, postgres: Postgres
 ) -> None:

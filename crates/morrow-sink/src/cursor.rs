@@ -36,10 +36,14 @@ pub async fn create_tables(transaction: &Transaction<'_>, verifier: &LogVerifier
         matches!(encoding, "UTF8" | "SQL_ASCII"),
         "the database has the encoding {encoding}, expected UTF8"
     );
+    let query = "SELECT FROM pg_tables WHERE tablename = 'sink_cursor' AND schemaname = ANY (current_schemas(false))";
+    // A later start takes no lock here, so that it cannot block others if it is paused.
+    if !transaction.query(query, &[]).await?.is_empty() {
+        return Ok(());
+    }
     transaction
         .execute("SELECT pg_advisory_xact_lock($1)", &[&SCHEMA_LOCK])
         .await?;
-    let query = "SELECT FROM pg_tables WHERE tablename = 'sink_cursor' AND schemaname = ANY (current_schemas(false))";
     if transaction.query(query, &[]).await?.is_empty() {
         transaction
             .batch_execute(include_str!("schema.sql"))
