@@ -17,8 +17,10 @@ Each row now has its handover's timestamp, which limits the timestamps of all ea
 
 Tests: `retired_key_certifies_no_time_after_its_handover` and `retired_key_acknowledges_no_later_transfer_at_one_of_its_own_heights`.
 
-**The id rule's cost is open.** On four real validators whose clocks stepped an hour ahead and back, a lookup found a receipt of that hour before a refresh, and refused it afterwards.
-`known_issue_receipt_from_a_clock_step_is_found_after_a_refresh` shows that. Only the third option would remove it.
+The id rule first had a cost. On four real validators whose clocks stepped an hour ahead and back, a lookup found a receipt of that hour before a refresh, and refused it afterwards.
+A row now pins the digest of its handover's header, which a key link does carry. A client that meets such an id reads that block's lane indexes, and takes the latest early id from them.
+That block is later than the receipt's, so a node that has the receipt has not pruned it. Asking f + 1 nodes for the header needed no new field, but departed members on an old list could have answered.
+Test: `receipt_from_a_clock_step_is_found_after_a_refresh`.
 
 ## Into the epoch of a generation
 
@@ -31,10 +33,23 @@ Test: `stolen_key_certifies_no_handover_into_the_epoch_of_the_next_generation`.
 
 ## With an outdated genesis file
 
-**This is open.** A reader without a store forgets its keys at each exit, and asks for a handover only when a certificate fails. So one node with retired shares deceives it, although the other listed nodes know the handover.
-`known_issue_reader_with_an_outdated_genesis_file_refuses_a_retired_key` shows that. It is no assumption, because the reader could ask them.
+A reader without a store forgets its keys at each exit, and asked for a handover only when a certificate failed. So one node with retired shares deceived it, although the other listed nodes knew the handover.
 
 One fix was tried: before its first verification, the client fetched the latest handover from over a third of its nodes. That refused the forged block, and the client's other tests passed.
-But the same shares can certify a rival handover, which the client adopts if it arrives first (`known_issue_reader_with_an_outdated_genesis_file_refuses_a_rival_handover`).
+But the same shares can certify a rival handover, which the client adopts if it arrives first.
 It would have cost every command 50 handovers at 150 members, and stopped no thief, so it was reverted.
-A complete fix must verify each node's chain separately, as `genesis update` does, and stop at a conflict with a key that came from neither the file nor a store.
+
+The fix is `key_check.rs`. Every listed node is asked for its epoch. One that is beyond the trusted keys must prove its handover, and a digest saves all downloads but the first.
+A handover that fails under the learned keys is verified again under only the trusted ones. If it passes there, one key has two successors, and the client stops.
+
+| Choice | Why |
+|---|---|
+| More than a third of the list answers, or the others have had their chance | My first version required the third. It failed three tests of released behavior, in which a bank reaches only its own validator and must pay. Such a client now asks again twice a second. |
+| The check expires after 60 s | An idle or paused client is as outdated as an old file. |
+| A confirmed key becomes trusted | Otherwise a thief could stop every running client at any later time. |
+| Stop at a conflict, and take no majority | An old list can consist mostly of departed members. |
+
+Writing the tests showed two more forgeries. The true key and members could be certified at a much later height, which extended the retired key's range; the pinned header excludes that.
+A handover that kept the retired key and named epoch 99 outranked the true members for good; a later key now withdraws it.
+
+What remains is a reader that no current node answers within 5 s, or within the grace period if more than a third of its list is hostile. It gets exactly the messages of an unchanged network with some silent nodes, in which it must proceed.

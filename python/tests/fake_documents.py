@@ -92,6 +92,7 @@ def append_row(
     """Replaces the log's genesis. A client that was created earlier keeps the previous one."""
     row = {
         "first_height": len(log.blocks) + 1,
+        "previous": log.blocks[-1].header.compute_digest().hex(),
         "generation": generation.hex(),
         "group_key": get_group_key(log).hex(),
         "epoch": log.epoch,

@@ -1,6 +1,8 @@
 """Addresses, amounts and key files."""
 
 import json
+import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -62,3 +64,17 @@ def test_cutover_gives_each_id_to_one_key(tmp_path: Path, is_old: bool) -> None:
     sign_at(30_999 if is_old else 31_000)
     with pytest.raises(MorrowError, match="cutover"):
         sign_at(31_000 if is_old else 30_999)
+
+
+@pytest.mark.parametrize("offset_ms", [-1000, 60_000])
+def test_successor_signs_its_own_ids_from_the_cutover_on(tmp_path: Path, offset_ms: int) -> None:
+    network, path = Network.load(FIXTURES / "genesis.json"), tmp_path / "bank.key"
+    cutover_ms = time.time_ns() // 1_000_000 + offset_ms
+    link = {"public_key": "ab" * 32, "cutover_ms": cutover_ms, "key_file": "a", "state_file": "b"}
+    fields = {"format_version": 2, "rotation": {"predecessors": [link]}}
+    path.touch(0o600)
+    path.write_text(json.dumps(json.loads((FIXTURES / "bank.key").read_text()) | fields))
+    key = SigningKey.load(path)
+    with pytest.raises(MorrowError, match="cutover") if offset_ms > 0 else nullcontext():
+        transfer = key.sign_transfer(network, receiver=bytes(32), amount=1, currency="EUR")
+        assert transfer.fields.created_ms == cutover_ms + 30_000

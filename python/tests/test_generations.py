@@ -5,7 +5,7 @@ import pickle
 import subprocess
 import time
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import replace
 from pathlib import Path
 
@@ -192,6 +192,52 @@ def test_retired_key_acknowledges_no_later_transfer(mock: MockNetwork) -> None:
     client, fields = mock.create_client(), transfer.fields
     assert client.get_receipt(fields.sender, fields.id) == NotYetKnown()
     assert isinstance(mock.create_client(1).submit(transfer, timeout_s=1), Unknown)
+
+
+def test_receipt_of_an_early_id_is_found_after_a_refresh(mock: MockNetwork) -> None:
+    transfer = mock.log.create_transfer(0)
+    mock.log.start_ms -= 3_600_000
+    mock.log.lane_indexes = [0] * (4 + 8) + [1, 1, transfer.fields.created_ms]
+    block = mock.log.append_block([transfer])
+    replace_key(mock.log)
+    serve_log(mock, mock.validators)
+    mock.set_responders(create_receipt_responder(block))
+    assert mock.create_client().submit(transfer) == Acknowledged(create_receipt(block, 0))
+
+
+@pytest.mark.parametrize("has_rival", [False, True])
+def test_outdated_genesis_file_admits_no_forgery(mock: MockNetwork, has_rival: bool) -> None:
+    """Validator 0 has the retired key of genesis, and answers first."""
+    clients, forged = [], FakeLog()
+    for _ in range(2):
+        mock.log.network = pickle.loads(pickle.dumps(mock.log.network))
+        clients.append(mock.create_client())
+    forged.append_block([])
+    if has_rival:
+        mock.validators[0].handover, mock.validators[0].status.epoch = replace_key(forged), 1
+    block = forged.append_block([forged.create_transfer(0)])
+    handover = replace_key(mock.log)
+    expected = [mock.log.append_block([]) for _ in forged.blocks[1:]][-1]
+    serve_log(mock, mock.validators[1:])
+    for validator in mock.validators[1:]:
+        validator.handover, validator.status.epoch, validator.status_delay_s = handover, 1, 0.5
+    mock.validators[0].streamer = create_streamer(forged.blocks)
+    mock.set_responders(create_receipt_responder(block), DENY)
+    fields = block.transfers[0].fields
+    with pytest.raises(StoppedError, match="misused") if has_rival else nullcontext():
+        assert next(clients[0].follow(block.header.height)) == expected
+    with pytest.raises(StoppedError, match="misused") if has_rival else nullcontext():
+        assert clients[1].get_receipt(fields.sender, fields.id) == NotYetKnown()
+
+
+def test_client_of_an_abandoned_epoch_stops_at_the_new_generation(mock: MockNetwork) -> None:
+    append_old_blocks(mock)
+    abandoned = FakeLog()
+    replace_key(abandoned)
+    withdraw_blocks(mock, 0)
+    mock.log.network = abandoned.network
+    with pytest.raises(GenerationEndedError):
+        next(mock.create_client().follow(2, unavailable_timeout_s=5))
 
 
 def test_earlier_key_certifies_no_later_time_and_no_later_epoch() -> None:

@@ -27,6 +27,7 @@ from mock_network import MockNetwork, Streamer, create_streamer
 from morrow_client import (
     Acknowledged,
     Client,
+    Network,
     Receipt,
 )
 from morrow_client._proto import morrow_pb2 as proto
@@ -35,6 +36,14 @@ from test_ledger import compute_balances, generate_transfers, read_balances, run
 # With a transfer lifetime of 5 s, retention keeps the latest 35 s.
 PRUNING_AGE_S = 37
 Forgery = Callable[[proto.BlockChunk], None]
+
+
+@pytest.fixture
+def mock(mock: MockNetwork, devnet: Devnet) -> MockNetwork:
+    """The sources relay the blocks of `devnet`, so they report its network."""
+    for source in mock.validators:
+        source.status.network_id = Network.load(devnet.directory / "genesis.json").id
+    return mock
 
 
 def get_status(address: str) -> proto.GetStatusResponse:

@@ -92,7 +92,7 @@ class VirtualNetwork:
             is_outdated_by=lambda _: False,
         )
         epochs: Any = SimpleNamespace(membership=membership, refresh_parameters=lambda: None)
-        epochs.generation_check = SimpleNamespace(is_known_current=lambda _: True)
+        epochs.generation_check = SimpleNamespace(needs_receipt_check=lambda *_: False)
         router = Router(VALIDATOR_COUNT, 0.1, 1.8)
         self.dispatcher = SubmitDispatcher(
             self.connections, epochs, router, None, sheds_overload=True

@@ -59,7 +59,7 @@ impl fmt::Display for UnknownCause {
             Self::NoAnswer => "no validator gave a verifiable answer",
             Self::Busy(reason) => return reason.fmt(formatter),
             Self::Pruned => "the validator has pruned the blocks that could hold the transfer",
-            Self::Stopped => "the client has stopped, because it needs the genesis file of a new generation",
+            Self::Stopped => "the client has stopped, because it needs another genesis file",
             Self::UnconfirmedExpiry => "fewer than f + 1 members said that the transfer expired, or no quorum confirms the current members",
         })
     }

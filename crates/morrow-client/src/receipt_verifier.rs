@@ -37,16 +37,12 @@ impl ReceiptVerifier {
         self.verify_header(&receipt.certified)
     }
 
-    /// Returns whether the id is newer than any that the receipt's retired key should have ordered.
+    /// Returns whether the id is newer than any that the receipt's retired key is known to have ordered.
     ///
-    /// Retired shares can backdate a new transfer into one of their own heights. An honest receipt
-    /// looks the same only if block time lagged the clocks, so this is no proof against its source.
+    /// Retired shares can backdate a new transfer into one of their own heights. The receipt of an
+    /// early id looks the same until the key's last block is read, so this is no proof against its source.
     pub(crate) fn postdates_key(&self, receipt: &Receipt) -> bool {
-        let created_ms = receipt.transfer.to_ref().get_id().get_created_ms();
-        (self
-            .verifier
-            .get_retirement_ms(receipt.certified.header.height))
-        .is_some_and(|it| it < *self.network.get_id_range(created_ms).start())
+        postdates_key(&*self.verifier, receipt)
     }
 
     /// Verifies the certificate.
@@ -65,4 +61,9 @@ impl ReceiptVerifier {
         }
         Ok(())
     }
+}
+
+pub(crate) fn postdates_key(verifier: &dyn HeaderVerifier, receipt: &Receipt) -> bool {
+    let max_created_ms = verifier.get_max_created_ms(receipt.certified.header.height);
+    max_created_ms.is_some_and(|it| it < receipt.transfer.to_ref().get_id().get_created_ms())
 }

@@ -116,6 +116,12 @@ impl EarlyRanges {
             .map(|range| range.first_height..=range.last_height)
     }
 
+    /// Returns the latest creation time of a covered id, or 0.
+    pub fn get_last_created_ms(&self) -> u64 {
+        let times = self.ranges.iter().map(|range| range.last_created_ms);
+        times.max().unwrap_or(0)
+    }
+
     /// Returns the highest covered height that is at most `limit`, or height 0 if there is none.
     pub fn find_highest(&self, limit: Height) -> Height {
         let range = self

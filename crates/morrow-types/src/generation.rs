@@ -130,6 +130,7 @@ impl Generation {
     pub fn to_trust_row(&self) -> TrustRow {
         TrustRow {
             first_height: self.get_kept_height().plus(1),
+            previous: self.get_kept_digest(),
             generation: self.compute_id(),
             group_key: self.configuration.threshold.get_group_key(),
             epoch: self.configuration.change.epoch,

@@ -1,14 +1,15 @@
 //! Verifies the durability certificates of a whole log, across its keys and generations.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
-use morrow_crypto::{CertificateVerifier, Curve, GroupKey, GroupVerifier, KeyError};
+use morrow_crypto::{CertificateVerifier, Curve, Digest, GroupKey, GroupVerifier, KeyError};
 
 use crate::{
-    Certificate, CertifiedHeader, ChangeError, EpochRecord, Generation, Handover, Height, KeyLink,
-    MAX_EARLIER_LINKS, Network, ProofError, Subject, TrustError, TrustTable,
+    Certificate, CertifiedHeader, ChangeError, ClockState, EpochRecord, Generation, Handover,
+    Height, KeyLink, LogHeader, MAX_EARLIER_LINKS, MAX_ID_LEAD_MS, Network, ProofError, Subject,
+    TrustError, TrustTable, hash_lane_indexes,
 };
 
 /// Checks the durability certificate of a header.
@@ -20,8 +21,8 @@ pub trait HeaderVerifier: Send + Sync {
         certified: &CertifiedHeader,
     ) -> Result<(), ProofError>;
 
-    /// Returns the block time at which the key or the generation of `height` is known to have ended.
-    fn get_retirement_ms(&self, _height: Height) -> Option<u64> {
+    /// Returns the latest creation time of an id at `height`, if its key or generation has ended.
+    fn get_max_created_ms(&self, _height: Height) -> Option<u64> {
         None
     }
 }
@@ -46,6 +47,11 @@ pub type KeyLoader =
 pub struct LogVerifier {
     load_key: KeyLoader,
     state: RwLock<Arc<PreparedTable>>,
+    /// The number of first rows that come from a file or a store, or that the nodes have confirmed.
+    /// Retired shares may have certified the others.
+    trusted_row_count: AtomicUsize,
+    /// By the digest of a row's last header, the latest creation time of an early id up to it.
+    early_ids: Mutex<BTreeMap<Digest, u64>>,
     /// The genesis file's latest generation. After a later one, no node may serve its members.
     pub(crate) generation: Option<Arc<Generation>>,
 }
@@ -113,10 +119,13 @@ impl LogVerifier {
 
     /// Like [`Self::new`], for any verifier.
     pub fn with_key_loader(table: TrustTable, load_key: KeyLoader) -> Result<Self, KeyError> {
+        let trusted_row_count = table.get_rows().len().into();
         let state = RwLock::new(Arc::new(PreparedTable::new(table, None, &load_key)?));
         Ok(Self {
             load_key,
             state,
+            trusted_row_count,
+            early_ids: Mutex::default(),
             generation: None,
         })
     }
@@ -262,7 +271,55 @@ impl LogVerifier {
 
     /// Applies [`TrustTable::merge`].
     pub fn merge_table(&self, other: &TrustTable) -> Result<bool, TrustError> {
-        self.update_table(|_, table| table.merge(other))
+        self.update_table(|_, table| {
+            let has_changed = table.merge(other)?;
+            if has_changed {
+                (self.trusted_row_count).store(table.get_rows().len(), Ordering::Relaxed);
+            }
+            Ok(has_changed)
+        })
+    }
+
+    /// Returns the number of rows, which grows with each learned key.
+    pub fn count_rows(&self) -> usize {
+        self.get_state().table.get_rows().len()
+    }
+
+    /// Records that the nodes have confirmed every key that was learned so far.
+    pub fn trust_learned_keys(&self) {
+        self.trusted_row_count
+            .store(self.count_rows(), Ordering::Relaxed);
+    }
+
+    /// Returns the table without the keys that were learned since [`Self::trust_learned_keys`].
+    pub fn get_trusted_table(&self) -> TrustTable {
+        let mut table = self.get_table();
+        table.truncate(self.trusted_row_count.load(Ordering::Relaxed));
+        table
+    }
+
+    /// Returns whether the table shows that `group_key` was retired before `epoch`.
+    pub fn is_retired_before(&self, group_key: GroupKey, epoch: u64) -> bool {
+        let state = self.get_state();
+        let row = state.table.get_last_row();
+        row.epoch <= epoch && row.group_key != group_key
+    }
+
+    /// Reads the early ids from the `lane_indexes` of a row's last block. Any other is ignored.
+    pub fn add_last_block(&self, network: &Network, header: &LogHeader, lane_indexes: &[u64]) {
+        let (state, digest) = (self.get_state(), header.compute_digest());
+        if (state.table.get_next_row(header.height)).is_some_and(|row| row.previous == digest)
+            && hash_lane_indexes(lane_indexes) == header.lanes_digest
+        {
+            let ranges = ClockState::decode(network, lane_indexes).early_ranges;
+            (self.lock_early_ids()).insert(digest, ranges.get_last_created_ms());
+        }
+    }
+
+    fn lock_early_ids(&self) -> MutexGuard<'_, BTreeMap<Digest, u64>> {
+        self.early_ids
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
     }
 
     fn get_state(&self) -> Arc<PreparedTable> {
@@ -298,8 +355,12 @@ impl HeaderVerifier for LogVerifier {
         state.verify_certified(certified)
     }
 
-    fn get_retirement_ms(&self, height: Height) -> Option<u64> {
-        self.get_state().table.get_retirement_ms(height)
+    fn get_max_created_ms(&self, height: Height) -> Option<u64> {
+        let state = self.get_state();
+        let last_digest = state.table.get_next_row(height)?.previous;
+        let early_ms = self.lock_early_ids().get(&last_digest).copied();
+        let retirement_ms = state.table.get_retirement_ms(height)?;
+        early_ms.max(Some(retirement_ms.saturating_add(MAX_ID_LEAD_MS)))
     }
 }
 
@@ -314,6 +375,8 @@ impl Clone for LogVerifier {
         Self {
             load_key: self.load_key.clone(),
             generation: self.generation.clone(),
+            trusted_row_count: self.trusted_row_count.load(Ordering::Relaxed).into(),
+            early_ids: self.lock_early_ids().clone().into(),
             state: RwLock::new(Arc::new(copy)),
         }
     }

@@ -18,6 +18,9 @@ pub const MAX_TRUST_ROWS: usize = 8192;
 pub struct TrustRow {
     /// The height after the handover, or after the last block that the generation keeps.
     pub first_height: Height,
+    /// The digest of the header before `first_height`. Without it, retired shares could move their
+    /// handover to a later height.
+    pub previous: Digest,
     /// The generation id. That of generation 0 is the network id.
     pub generation: Digest,
     /// The key that certifies the row's heights.
@@ -116,6 +119,7 @@ impl Genesis {
         let configuration = Configuration::from_genesis(self);
         let rows = vec![TrustRow {
             first_height: Height(1),
+            previous: configuration.change.network,
             generation: configuration.change.network,
             group_key: self.threshold.get_group_key(),
             epoch: 0,
@@ -229,6 +233,12 @@ impl TrustTable {
         next_row.map(|row| row.handover_ms)
     }
 
+    /// Returns the row that directly follows the heights of the row of `height`, if any.
+    pub fn get_next_row(&self, height: Height) -> Option<&TrustRow> {
+        let later_rows = self.rows[self.find_row_index(height) + 1..].iter();
+        later_rows.rev().min_by_key(|row| row.first_height)
+    }
+
     /// Records that `group_key` follows the verified handover with `header`. Returns whether that
     /// adds a row.
     pub fn add_key(&mut self, header: &LogHeader, group_key: GroupKey) -> Result<bool, TrustError> {
@@ -238,7 +248,9 @@ impl TrustTable {
             |row: &&TrustRow| (row.generation, row.epoch) == (signer.generation, epoch);
         let conflict = Err(TrustError::ConflictingKey(first_height));
         if let Some(row) = self.rows.iter().find(is_same_epoch) {
-            let is_equal = (row.group_key, row.configuration) == (group_key, header.proposal);
+            let is_equal = (row.group_key, row.configuration) == (group_key, header.proposal)
+                // A generation certifies its own first handover.
+                && (row == signer || row.previous == header.compute_digest());
             return if is_equal { Ok(false) } else { conflict };
         }
         // If a generation starts directly after the handover, its key never certifies a block.
@@ -252,6 +264,7 @@ impl TrustTable {
         }
         self.append_row(TrustRow {
             first_height,
+            previous: header.compute_digest(),
             group_key,
             epoch,
             configuration: header.proposal,
@@ -305,6 +318,10 @@ impl TrustTable {
             self.clone_from(other);
         }
         Ok(is_later)
+    }
+
+    pub(crate) fn truncate(&mut self, row_count: usize) {
+        self.rows.truncate(row_count);
     }
 
     /// A generation can start below an earlier row, so the rows need not be sorted by height.

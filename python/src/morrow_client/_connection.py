@@ -118,6 +118,12 @@ class Connection:
         response = self._call_separately(_MEMBERSHIP_PATH + "GetHandover", request, timeout_s)
         return proto.GetHandoverResponse.FromString(response).handover
 
+    def fetch_handover_digest(self, timeout_s: float) -> bytes:
+        """Returns the digest that the validator claims for the header of its latest handover."""
+        request = proto.GetHandoverRequest(is_digest_only=True).SerializeToString()
+        response = self._call_separately(_MEMBERSHIP_PATH + "GetHandover", request, timeout_s)
+        return proto.GetHandoverResponse.FromString(response).digest
+
     def fetch_generation(self, timeout_s: float, after_ms: int) -> bytes:
         """Returns the validator's first generation that is later than `after_ms`, unverified."""
         request = proto.GetGenerationRequest(after_ms=after_ms).SerializeToString()

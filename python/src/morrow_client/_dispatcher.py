@@ -18,7 +18,6 @@ from ._requests import Request, Result, RetryAction
 from ._server_user import ServerUserError
 from .errors import FormatError, ProofError
 from .outcome import NotYetKnown, Unknown, UnknownCause
-from .trust import VIEW_BITS
 
 _MIN_LOOKUP_TIMEOUT_S = 10.0
 # Bounds the time for which starting requests delays the handling of answers.
@@ -124,6 +123,7 @@ class Dispatcher(Generic[Result]):
                 self._handle_completed_calls(0 if start_count else _TICK_S)
                 if time.monotonic() >= next_tick:
                     self._update_timing()
+                    self._epochs.generation_check.key_check.start_check()
                     for pending in list(self._pending.values()):
                         self._advance_request(pending)
                     next_tick = time.monotonic() + _TICK_S
@@ -214,13 +214,12 @@ class Dispatcher(Generic[Result]):
         """Withholds a receipt that is old or of an unknown epoch. Returns whether it did."""
         if (kind := answer.WhichOneof("result")) not in ("receipt", "conflict"):
             return False
-        header = (answer.receipt if kind == "receipt" else answer.conflict).certified
-        checker, trust = self._epochs.generation_check, self._epochs.membership.network.trust
-        if header.view >> VIEW_BITS <= trust.epoch and checker.is_known_current(
-            header.timestamp_ms
-        ):
+        receipt = answer.receipt if kind == "receipt" else answer.conflict
+        header, created_ms = receipt.certified, int.from_bytes(receipt.transfer[:6])
+        checker = self._epochs.generation_check
+        if not checker.needs_receipt_check(header, created_ms):
             return False
-        future = checker.start_receipt_check(connection, decode_certified(header))
+        future = checker.start_receipt_check(connection, decode_certified(header), created_ms)
         pending.unchecked[connection] = answer
         self._add_call(pending, connection, _Call(future, call.started_at))
         return True

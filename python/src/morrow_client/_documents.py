@@ -142,10 +142,19 @@ def hash_lane_indexes(lane_indexes: Sequence[int]) -> bytes:
 
 
 def lists_recovery(network: Network, header: Header, lane_indexes: Sequence[int]) -> bool:
-    """Returns whether the block follows a recovery by a release before 0.5.0.
+    """Returns whether the block follows a recovery by a release before 0.5.0."""
+    return 0 in _read_clock_triples(network, header, lane_indexes)[:-2:3]
 
-    Raises `ProofError` unless `header` names `lane_indexes`.
-    """
+
+def get_last_early_ms(network: Network, header: Header, lane_indexes: Sequence[int]) -> int:
+    """Returns the latest creation time of an id that was ordered while block time lagged, or 0."""
+    words = _read_clock_triples(network, header, lane_indexes)
+    ranges = zip(words[::3], words[2::3], strict=False)
+    return max((created_ms for first_height, created_ms in ranges if first_height), default=0)
+
+
+def _read_clock_triples(network: Network, header: Header, lane_indexes: Sequence[int]) -> list[int]:
+    """Raises `ProofError` unless `header` names `lane_indexes`."""
     if hash_lane_indexes(lane_indexes) != header.lanes_digest:
         raise ProofError(f"the lane indexes of height {header.height} do not match lanes_digest")
     if lane_indexes and lane_indexes[0] >> _LANE_INDEX_BITS:
@@ -153,7 +162,7 @@ def lists_recovery(network: Network, header: Header, lane_indexes: Sequence[int]
         words = list(lane_indexes)[lane_indexes[-1] : -1]
     else:
         words = list(lane_indexes)[network.validator_count :]
-    return 0 in words[_CLOCK_PREFIX_WORD_COUNT:-2:3]
+    return words[_CLOCK_PREFIX_WORD_COUNT:]
 
 
 def _read_configuration(reader: _Reader) -> Configuration:

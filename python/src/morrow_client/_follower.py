@@ -14,12 +14,12 @@ from ._lag_probe import LagProbe
 from ._proto import morrow_pb2 as proto
 from ._stream_race import BlockReader, StreamRace, keep_readers
 from .chain import Block, ChainVerifier
-from .errors import UnavailableError
+from .errors import ProofError, UnavailableError
 
 _LOGGER = logging.getLogger("morrow_client")
 _RETRY_DELAY_S = 0.25
 _UNCONFIRMED_REASON = (
-    "too few nodes confirm that no generation has withdrawn it; to trust one node, list it alone"
+    "too few nodes confirm its group key and its generation; to trust one node, list it alone"
 )
 
 
@@ -65,7 +65,8 @@ class Follower:
     def iter_blocks(self) -> Generator[Block, None, None]:
         try:
             while self._to_height is None or self._chain.next_height <= self._to_height:
-                yield self._read_block()
+                if (block := self._read_block()) is not None:
+                    yield block
         finally:
             keep_readers(self._readers, [])
 
@@ -73,9 +74,12 @@ class Follower:
         parameters = self._epochs.membership.latest.parameters
         return (2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms) / 1000
 
-    def _read_block(self) -> Block:
+    def _read_block(self) -> Block | None:
+        """Returns `None` if a key that was learned meanwhile excludes the block."""
         self._failures = _Failures()
-        started_at = time.monotonic()
+        self._generation_check.key_check.start_check()
+        network = self._epochs.membership.network
+        started_at, rows = time.monotonic(), network.trust.rows
         try:
             block, received_at = self._receive_block(started_at), time.monotonic()
         except UnavailableError:
@@ -85,6 +89,12 @@ class Follower:
             if time.monotonic() - received_at >= self._unavailable_timeout_s:
                 raise UnavailableError(f"block {block.header.height}: {_UNCONFIRMED_REASON}")
             time.sleep(_RETRY_DELAY_S)
+        try:
+            if network.trust.rows is not rows:
+                block.certified.verify(network)
+        except ProofError:
+            keep_readers(self._readers, [])
+            return None
         self._record_block(block, started_at, received_at)
         return block
 

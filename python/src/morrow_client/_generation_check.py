@@ -16,14 +16,16 @@ from functools import partial
 
 from ._block_time import fetch_first_chunk
 from ._connection import Connection
-from ._documents import decode_generation
+from ._documents import Generation, decode_generation, get_last_early_ms
 from ._group_keys import fetch_latest_handover, fetch_missing_keys
 from ._hedging import FETCH_ERRORS, ask_validators, start_thread
+from ._key_check import KeyCheck
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .errors import GenerationEndedError
 from .header import CertifiedHeader
 from .network import get_fault_count
+from .trust import VIEW_BITS
 
 # In units of Δ, how long a block or a check shows that the generation continues.
 _CHECK_LIFETIME = 30
@@ -45,21 +47,27 @@ class GenerationCheck:
     def __init__(self, membership: Membership, connections: Sequence[Connection]) -> None:
         self._membership = membership
         self._connections = connections
+        self.key_check = KeyCheck(membership, connections, self._check_node)
+        # The later generation that each node has last reported and served, unverified.
+        self._reported: dict[Connection, Generation] = {}
         self._check_lock = threading.Lock()
         self._checked_at = self._confirmed_at = self._polled_at = -math.inf
         self._queue_lock = threading.Lock()
         # Each queue has one thread, so a hostile source delays only its own receipts.
-        self._queues: dict[Connection, deque[tuple[CertifiedHeader, Future[bool]]]] = {}
+        self._queues: dict[Connection, deque[tuple[CertifiedHeader, int, Future[bool]]]] = {}
 
     def is_known_current(self, timestamp_ms: int) -> bool:
         """Returns whether a block of that time needs no check."""
         age_s = min(abs(time.time() - timestamp_ms / 1000), time.monotonic() - self._confirmed_at)
-        return age_s <= self._get_lifetime_s()
+        return age_s <= self._get_lifetime_s() and self.key_check.is_confirmed()
 
     def confirm_block(self, timestamp_ms: int) -> bool:
-        """Returns whether a block of that time may be used, or raises `StoppedError`."""
-        self._membership.require_running()
-        return self.is_known_current(timestamp_ms) or self.check_generation()
+        """Returns whether a block of that time may be used, or raises `StoppedError`.
+
+        Verify the block after this call, because it can retire the block's key.
+        """
+        has_keys = self.key_check.confirm_keys()
+        return (self.is_known_current(timestamp_ms) or self.check_generation()) and has_keys
 
     def check_generation(self) -> bool:
         """Returns whether recent answers confirm the generation, or raises `StoppedError`."""
@@ -81,13 +89,24 @@ class GenerationCheck:
             for connection in random.sample(self._connections, count):
                 start_thread(partial(self._check_node, connection))
 
-    def start_receipt_check(self, source: Connection, certified: CertifiedHeader) -> "Future[bool]":
-        """The result is whether the client has the key of `certified`, and may use its block."""
+    def needs_receipt_check(self, header: proto.CertifiedHeader, created_ms: int) -> bool:
+        """Returns whether a receipt must wait for `start_receipt_check`."""
+        trust = self._membership.network.trust
+        return (
+            header.view >> VIEW_BITS > trust.epoch
+            or not self.is_known_current(header.timestamp_ms)
+            or trust.postdates_key(header.height, created_ms)
+        )
+
+    def start_receipt_check(
+        self, source: Connection, certified: CertifiedHeader, created_ms: int
+    ) -> "Future[bool]":
+        """The result is whether the client can judge that block's ids up to `created_ms`."""
         future = Future[bool]()
         with self._queue_lock:
             if source not in self._queues:
                 start_thread(partial(self._run_receipt_checks, source))
-            self._queues.setdefault(source, deque()).append((certified, future))
+            self._queues.setdefault(source, deque()).append((certified, created_ms, future))
         return future
 
     def _run_receipt_checks(self, source: Connection) -> None:
@@ -96,19 +115,36 @@ class GenerationCheck:
                 if not self._queues[source]:
                     del self._queues[source]
                     return
-                certified, future = self._queues[source].popleft()
+                certified, created_ms, future = self._queues[source].popleft()
             if future.set_running_or_notify_cancel():
                 try:
-                    future.set_result(self._check_receipt(source, certified))
+                    future.set_result(self._check_receipt(source, certified, created_ms))
                 except Exception as error:
                     future.set_exception(error)
 
-    def _check_receipt(self, source: Connection, certified: CertifiedHeader) -> bool:
+    def _check_receipt(
+        self, source: Connection, certified: CertifiedHeader, created_ms: int
+    ) -> bool:
         with suppress(*FETCH_ERRORS):
-            if fetch_missing_keys(self._membership, source, certified):
-                return self.confirm_block(certified.header.timestamp_ms)
-            self._check_node(source)
+            if not fetch_missing_keys(self._membership, source, certified):
+                self._check_node(source)
+            elif self.confirm_block(certified.header.timestamp_ms):
+                self._fetch_early_ids(source, certified.header.height, created_ms)
+                return True
         return False
+
+    def _fetch_early_ids(self, source: Connection, height: int, created_ms: int) -> None:
+        """Reads the last block of the key of `height`, if only an early id has `created_ms`."""
+        network = self._membership.network
+        row = network.trust.get_next_row(height)
+        if row and network.trust.postdates_key(height, created_ms):
+            last_height = row.first_height - 1
+            header, chunk = fetch_first_chunk(
+                self._membership, source, last_height, _CALL_TIMEOUT_S
+            )
+            if header.compute_digest() == row.previous:
+                early_ms = get_last_early_ms(network, header, chunk.lane_indexes)
+                network.trust.early_ids[row.previous] = early_ms
 
     def _get_lifetime_s(self) -> float:
         lifetime_s = _CHECK_LIFETIME * self._membership.latest.parameters.delay_bound_ms / 1000
@@ -148,10 +184,14 @@ class GenerationCheck:
         membership, status = self._membership, connection.fetch_status(_CALL_TIMEOUT_S)
         row = membership.network.trust.rows[-1]
         if (status.generation or membership.network.id) == row.generation:
+            self._reported.pop(connection, None)
             return status
         generation = decode_generation(
             connection.fetch_generation(_CALL_TIMEOUT_S, row.min_timestamp_ms)
         )
+        self._reported[connection] = generation
+        report_count = sum(it.id == generation.id for it in list(self._reported.values()))
+        is_reported = report_count > max(1, get_fault_count(len(self._connections)))
         if not membership.knows_current_members() or membership.is_ended_by(generation):
             # The signers may have retired in a handover that this node hides.
             calls = [
@@ -159,6 +199,6 @@ class GenerationCheck:
                 for it in self._connections
             ]
             wait(calls, _HANDOVER_TIMEOUT_S)
-            if membership.is_ended_by(generation):
+            if membership.is_ended_by(generation, is_reported=is_reported):
                 membership.stop_client(GenerationEndedError(generation.kept_height, generation.id))
         return proto.GetStatusResponse()

@@ -11,13 +11,14 @@ from .network import Network
 _CALL_TIMEOUT_S = 5.0
 
 
-def fetch_latest_handover(membership: Membership, connection: Connection) -> None:
-    """Applies the node's latest handover, or raises one of `FETCH_ERRORS`."""
+def fetch_latest_handover(membership: Membership, connection: Connection) -> bytes:
+    """Applies the node's latest handover and returns its digest, or raises a `FETCH_ERRORS`."""
     trust = membership.network.trust
     latest = decode_handover(connection.fetch_handover(_CALL_TIMEOUT_S))
     while True:
         try:
-            return membership.apply_handover(latest)
+            membership.apply_handover(latest)
+            return latest.links[-1].certified.header.compute_digest()
         except UnknownKeyError:
             # A handover lists only its latest key links, so a long absence needs earlier ones.
             next_epoch = trust.epoch + 1

@@ -40,16 +40,23 @@ class Membership:
             header = link.certified.header
             with trust.lock:
                 link.certified.verify(self.network)
-                trust.add_key(header.to_bound(), header.proposal, link.group_key)
+                trust.add_key(
+                    header.to_bound(), header.compute_digest(), header.proposal, link.group_key
+                )
                 trust.record_epoch(trust.get_row(header.height), header.epoch)
         with trust.lock:
-            if handover.configuration.epoch > self.latest.epoch:
+            latest, row = self.latest, trust.rows[-1]
+            # A later key can show that retired shares have certified the latest epoch.
+            is_forged = 0 < row.epoch <= latest.epoch and row.group_key != latest.group_key
+            if is_forged or handover.configuration.epoch > latest.epoch:
                 self.latest = handover.configuration
 
-    def is_ended_by(self, generation: Generation) -> bool:
+    def is_ended_by(self, generation: Generation, *, is_reported: bool = False) -> bool:
         """Returns whether `generation` is later than the client's, and the current admins' work.
 
         Any node can replay an earlier document, or one that retired admins have signed.
+        If it `is_reported` by more nodes than can be hostile, the latest known admins count,
+        because no node serves those of an epoch that it has withdrawn.
         """
         if generation.kept_handover is not None:
             # It fails if the document descends from a sibling of the client's generation.
@@ -70,7 +77,7 @@ class Membership:
         return (
             generation.network_id == self.network.id
             and generation.min_timestamp_ms > self.network.trust.rows[-1].min_timestamp_ms
-            and epoch >= self.network.trust.epoch
+            and (is_reported or epoch >= self.network.trust.epoch)
             and approval_count >= quorum
         )
 

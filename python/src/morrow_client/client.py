@@ -22,6 +22,7 @@ from ._submit_dispatcher import SubmitDispatcher, get_attempt_timeout_s
 from ._tls_keys import check_key_types
 from .chain import Block
 from .errors import FormatError, StoppedError
+from .keys import SigningKey
 from .network import Network
 from .nodes import Node, load_nodes
 from .outcome import Expired, Lookup, Outcome, Unknown, UnknownCause
@@ -88,13 +89,14 @@ class Client:
         for connection in self._connections:
             connection.close()
 
-    def generate_id(self) -> UUID:
+    def generate_id(self, key: SigningKey | None = None) -> UUID:
         """Returns a random id, created at the later of the local clock and verified block time.
 
         Block time is cached for up to 10 s. If no validator provides it, the local clock is used.
+        Pass a `key` that has a predecessor, which owns the ids of the 30 s after their cutover.
         """
-        block_time_ms = self._block_time.get_timestamp_ms()
-        return generate_transfer_id(max(block_time_ms, time.time_ns() // 1_000_000))
+        now_ms = max(self._block_time.get_timestamp_ms(), time.time_ns() // 1_000_000)
+        return key.generate_id(now_ms) if key else generate_transfer_id(now_ms)
 
     def submit(self, transfer: Transfer, *, timeout_s: float | None = None) -> Outcome:
         """Submits `transfer`, with retries and failover, and waits for its verified outcome.

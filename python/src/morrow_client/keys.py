@@ -47,6 +47,12 @@ class SigningKey:
             key._id_start_times_ms = _read_cutovers(rotation)
         return key
 
+    def generate_id(self, now_ms: int) -> UUID:
+        """Returns a random id that is valid at `now_ms`, and at no time before a past cutover."""
+        if 0 < (cutover_ms := self._id_start_times_ms.start) <= now_ms:
+            now_ms = max(now_ms, cutover_ms + _MAX_ID_LEAD_MS)
+        return generate_transfer_id(now_ms)
+
     def sign_transfer(
         self,
         network: Network,
@@ -61,7 +67,7 @@ class SigningKey:
         if transfer_id is None:
             # Ids expire by block time, which can be ahead of the local clock.
             now_ms = time.time_ns() // 1_000_000
-            transfer_id = generate_transfer_id(max(network.verified_time.timestamp_ms, now_ms))
+            transfer_id = self.generate_id(max(network.verified_time.timestamp_ms, now_ms))
         currency = normalize_currency(currency)
         fields = TransferFields(transfer_id, self.public_key, receiver, amount, currency, memo)
         first_ms = max(0, fields.created_ms - _MAX_ID_LEAD_MS)

@@ -9,7 +9,9 @@ from ._encoding import FORMAT_VERSION, Record
 from .errors import FormatError, ProofError
 
 MAX_ROW_COUNT = 8192
-_ROW_FIELDS = "first_height generation group_key epoch configuration handover_ms min_timestamp_ms"
+_ROW_FIELDS = (
+    "first_height previous generation group_key epoch configuration handover_ms min_timestamp_ms"
+)
 _BOUND_FIELDS = "height view timestamp_ms"
 _MAX_ID_LEAD_MS = 30_000
 # A view holds its epoch above this many bits.
@@ -52,6 +54,8 @@ class TrustRow:
     handover_ms: int = 0
     min_timestamp_ms: int = 0
     kept_segments: tuple[KeptSegment, ...] = ()
+    # The digest of the header before `first_height`.
+    previous: bytes = b""
 
 
 class TrustTable:
@@ -69,6 +73,10 @@ class TrustTable:
         self.rows = tuple(rows)
         # The latest epoch that is known to have started. The last row has its key.
         self.epoch = rows[-1].epoch
+        # The rows of a file or a store, and those that the nodes have confirmed.
+        self.trusted_rows = self.rows
+        # By the digest of a row's last header, the latest creation time of an early id up to it.
+        self.early_ids: dict[bytes, int] = {}
 
     @property
     def generation(self) -> bytes:
@@ -95,10 +103,17 @@ class TrustTable:
                 return True
         return False
 
+    def get_next_row(self, height: int) -> TrustRow | None:
+        """Returns the row that directly follows the heights of the row of `height`, if any."""
+        later_rows = reversed(self.rows[self._find_index(height) + 1 :])
+        return min(later_rows, key=lambda row: row.first_height, default=None)
+
     def postdates_key(self, height: int, created_ms: int) -> bool:
-        """Returns whether an id is newer than any that the key of `height` should have ordered."""
-        later_rows = self.rows[self._find_index(height) + 1 :]
-        return bool(later_rows) and created_ms > later_rows[0].handover_ms + _MAX_ID_LEAD_MS
+        """Returns whether an id is newer than any that the key of `height` is known to order."""
+        if (next_row := self.get_next_row(height)) is None:
+            return False
+        max_created_ms = self.rows[self._find_index(height) + 1].handover_ms + _MAX_ID_LEAD_MS
+        return created_ms > max(max_created_ms, self.early_ids.get(next_row.previous, 0))
 
     def record_epoch(self, row: TrustRow, epoch: int) -> None:
         """Records that the key of `row` has certified a header of `epoch`."""
@@ -107,14 +122,18 @@ class TrustTable:
                 if row == self.rows[-1]:
                     self.epoch = max(self.epoch, epoch)
 
-    def add_key(self, handover: SegmentBound, configuration: bytes, group_key: bytes) -> None:
-        """Adopts the key of the verified `handover`, or raises `ProofError`."""
+    def add_key(
+        self, handover: SegmentBound, digest: bytes, configuration: bytes, group_key: bytes
+    ) -> None:
+        """Adopts the key of the verified `handover` with `digest`, or raises `ProofError`."""
         height, epoch = handover.height, handover.view >> VIEW_BITS
         signer = self.get_row(height)
         conflict = ProofError(f"the handover at height {height} conflicts with a trusted key")
         for row in self.rows:
             if (row.generation, row.epoch) == (signer.generation, epoch):
-                if (row.group_key, row.configuration) != (group_key, configuration):
+                # A generation certifies its own first handover.
+                is_moved = row != signer and row.previous != digest
+                if is_moved or (row.group_key, row.configuration) != (group_key, configuration):
                     raise conflict
                 return
         if (
@@ -126,7 +145,11 @@ class TrustTable:
             raise conflict
         row = replace(signer, first_height=height + 1, group_key=group_key, kept_segments=())
         row = replace(
-            row, epoch=epoch, configuration=configuration, handover_ms=handover.timestamp_ms
+            row,
+            previous=digest,
+            epoch=epoch,
+            configuration=configuration,
+            handover_ms=handover.timestamp_ms,
         )
         _check_successor(self.rows, row)
         self.rows, self.epoch = (*self.rows, row), epoch
@@ -155,6 +178,7 @@ class TrustTable:
                     raise ProofError("the stored group keys conflict with the genesis file")
                 if len(stored.rows) >= len(self.rows):
                     self.rows, self.epoch = stored.rows, max(self.epoch, stored.epoch)
+                    self.trusted_rows = stored.rows
             elif stored.rows[-1].min_timestamp_ms >= self.rows[-1].min_timestamp_ms:
                 raise ProofError(
                     f"the genesis file is outdated: it lacks generation {stored.generation.hex()}"
@@ -192,6 +216,7 @@ def _read_row(row: Record) -> TrustRow:
         row.get_integer("handover_ms", 64),
         row.get_integer("min_timestamp_ms", 64),
         tuple(KeptSegment(read_bound(it, "first"), read_bound(it, "last")) for it in segments),
+        row.get_bytes("previous", 32),
     )
 
 

@@ -165,6 +165,8 @@ impl Driver {
             tokio::select! {
                 count = commands.recv_many(&mut command_batch, COMMAND_BATCH_SIZE), if is_open => {
                     is_open = count > 0;
+                    // The check then runs while the transfers are ordered.
+                    drop(epochs.start_key_check());
                     let (now, unix_ms) = (self.started_at.elapsed(), get_unix_ms());
                     self.enter_latest_epoch(now);
                     for command in command_batch.drain(..) {

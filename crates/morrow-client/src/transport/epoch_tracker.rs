@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use morrow_api::{Claim, OBSERVER_INDEX, STATUS_NONCE_BYTES};
-use morrow_crypto::PublicKey;
+use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{CertifiedHeader, Configuration, Height, Network, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use super::generation_check::GenerationCheck;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
+use super::key_check::KeyCheck;
 use super::target::Target;
 use super::{CALL_TIMEOUT, ClientError, Connector};
 use crate::trust::{StatusQuorum, StatusReport, TrustState};
@@ -39,7 +40,9 @@ pub(super) struct EpochTracker {
     targets: OnceLock<Vec<Arc<Target>>>,
     trust: Mutex<TrustState>,
     pub generation_check: GenerationCheck,
-    fetch_lock: tokio::sync::Mutex<()>,
+    pub key_check: KeyCheck,
+    /// Held during the download of a configuration, so that concurrent callers need only one.
+    pub fetch_lock: tokio::sync::Mutex<()>,
     /// The start and the result of the latest proof.
     proof: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
 }
@@ -49,6 +52,7 @@ impl EpochTracker {
         Self {
             trust: Mutex::new(TrustState::new(headers.network, headers.verifier.clone())),
             generation_check: GenerationCheck::default(),
+            key_check: KeyCheck::default(),
             headers,
             indexes,
             targets: OnceLock::new(),
@@ -309,10 +313,17 @@ impl EpochTracker {
         result.map_err(|error| connector.create_error(error))
     }
 
-    pub async fn fetch_latest_handover(&self, connector: &Connector) -> Result<(), ClientError> {
+    /// Adopts the node's latest handover, if it has one, and returns the digest of its header.
+    pub async fn fetch_latest_handover(
+        &self,
+        connector: &Connector,
+    ) -> Result<Option<Digest>, ClientError> {
         let (network, verifier) = (&self.headers.network, &self.headers.verifier);
-        let handover = connector.get_handover(None, network, verifier).await?;
-        let result = handover.map_or(Ok(()), |it| self.lock_trust().add_handover(&it));
-        result.map_err(|error| connector.create_error(error))
+        let Some(handover) = connector.get_handover(None, network, verifier).await? else {
+            return Ok(None);
+        };
+        let result = self.lock_trust().add_handover(&handover);
+        result.map_err(|error| connector.create_error(error))?;
+        Ok(Some(handover.certified.header.compute_digest()))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, TryFutureExt};
 use morrow_api::proto;
 use morrow_types::{Handover, Height, LogVerifier, Network, TrustError};
 use tokio::sync::Mutex;
@@ -65,6 +65,9 @@ struct FollowState {
     connectors: Vec<Connector>,
     config: FollowConfig,
     chain: ChainVerifier,
+    /// The chain, and the number of trust rows, after the last block that was returned.
+    confirmed_chain: ChainVerifier,
+    row_count: usize,
     stream: Option<BlockStream>,
     /// Provides the timing of the latest epoch that a block has named.
     epochs: Arc<EpochTracker>,
@@ -105,6 +108,8 @@ impl Follower {
         chain.require_lane_indexes();
         let state = FollowState {
             connectors: epochs.headers.connectors.clone(),
+            confirmed_chain: chain.create_sibling(),
+            row_count: verifier.count_rows(),
             lag_probe: LagProbe::new(network, verifier),
             config,
             chain,
@@ -152,6 +157,26 @@ impl Follower {
 
 impl FollowState {
     async fn read_current_block(&mut self, idle_timeout: Duration) -> BlockResult {
+        loop {
+            drop(self.epochs.start_key_check());
+            let Some(block) = self.read_confirmed_block(idle_timeout).await? else {
+                return Ok(None);
+            };
+            // A key that was learned since the block's verification can exclude it.
+            let verifier = &self.epochs.headers.verifier;
+            let row_count = verifier.count_rows();
+            if row_count == self.row_count
+                || verifier.verify_certified(block.get_certified()).is_ok()
+            {
+                (self.row_count, self.confirmed_chain) = (row_count, self.chain.create_sibling());
+                return Ok(Some(block));
+            }
+            self.chain = self.confirmed_chain.create_sibling();
+            self.switch_validator(1);
+        }
+    }
+
+    async fn read_confirmed_block(&mut self, idle_timeout: Duration) -> BlockResult {
         if let Some(block) = self.withheld_block.take() {
             return self.confirm_block(block).await;
         }
@@ -173,7 +198,12 @@ impl FollowState {
 
     async fn confirm_block(&mut self, block: VerifiedBlock) -> BlockResult {
         let (started_at, header) = (Instant::now(), *block.get_header());
-        while let Err(error) = self.epochs.check_header(&header).await {
+        let epochs = self.epochs.clone();
+        while let Err(error) = epochs
+            .confirm_keys()
+            .and_then(|()| epochs.check_header(&header))
+            .await
+        {
             self.epochs.require_running()?;
             if started_at.elapsed() >= self.config.unavailable_timeout {
                 self.withheld_block = Some(block);

@@ -72,6 +72,7 @@ impl Client {
     /// Fails unless the block with the verified `header` is new, or a check shows that its
     /// generation continues.
     pub async fn check_header(&self, header: &LogHeader) -> Result<(), ClientError> {
+        self.shared.epochs.confirm_keys().await?;
         self.shared.epochs.check_header(header).await
     }
 
@@ -101,7 +102,7 @@ impl EpochTracker {
         cause.ok().and_then(|it| *it).expect("self owns the sender")
     }
 
-    pub async fn poll_until_stopped(&self) -> StopCause {
+    pub async fn poll_until_stopped(self: &Arc<Self>) -> StopCause {
         let poll_nodes = async {
             let interval_ms = self.get_network().parameters.block_interval_ms;
             sleep(POLL_INTERVAL.max(Duration::from_millis(2 * interval_ms))).await;
@@ -111,7 +112,11 @@ impl EpochTracker {
                     .connectors
                     .sample(&mut rand::rng(), POLL_NODE_COUNT);
                 let calls = connectors.map(|it| timeout(CHECK_TIMEOUT, self.check_node(it)));
-                tokio::join!(join_all(calls), sleep(POLL_INTERVAL));
+                let (answers, ()) = tokio::join!(join_all(calls), sleep(POLL_INTERVAL));
+                let is_other = |it| matches!(it, Ok(Some(NodeAnswer::OtherGeneration(_))));
+                if answers.into_iter().any(is_other) {
+                    self.check_withdrawn_epoch().await;
+                }
             }
         };
         tokio::select! {
@@ -120,9 +125,19 @@ impl EpochTracker {
         }
     }
 
-    /// Returns whether [`Self::check_header`] would succeed without a request.
+    /// Call if a node reports another generation. That node alone cannot stop a reader that lacks
+    /// the admins of its own epoch.
+    pub async fn check_withdrawn_epoch(self: &Arc<Self>) {
+        if self.get_latest().is_none() {
+            // The check itself stops the client.
+            let _ = self.run_check().await;
+        }
+    }
+
+    /// Returns whether [`Self::confirm_keys`] and [`Self::check_header`] would succeed without a request.
     pub fn is_known_current(&self, header: &LogHeader) -> bool {
         self.require_running().is_ok()
+            && self.key_check.is_confirmed()
             && (self.is_new(header) || self.get_recent_result() == Some(CheckResult::Confirmed))
     }
 
@@ -206,7 +221,7 @@ impl EpochTracker {
         Err(connector.create_error(reason))
     }
 
-    fn stop_client(&self, cause: StopCause) {
+    pub fn stop_client(&self, cause: StopCause) {
         (self.generation_check.stop_cause).send_modify(|it| *it = it.or(Some(cause)));
     }
 
@@ -277,8 +292,28 @@ impl EpochTracker {
             }
             None => CheckResult::Unconfirmed,
         };
+        if let CheckResult::OtherGeneration(id) = result {
+            let calls = (self.headers).hedge_requests(|it| self.check_reported_generation(it, id));
+            let mut causes = calls.filter_map(std::future::ready);
+            if let Ok(Some(cause)) = timeout(HANDOVER_TIMEOUT, causes.next()).await {
+                self.stop_client(cause);
+            }
+        }
         (self.generation_check.latest).send_replace(Some((Instant::now(), result)));
         result
+    }
+
+    /// Returns the cause to stop, if the node proves generation `id`, which an honest node reports.
+    async fn check_reported_generation(
+        &self,
+        connector: &Connector,
+        id: Digest,
+    ) -> Option<StopCause> {
+        let table = self.headers.verifier.get_table();
+        let signed = connector.get_generation(table.get_last_row().min_timestamp_ms);
+        let signed = (signed.await.ok()?).filter(|it| it.generation.compute_id() == id)?;
+        self.follow_claimed_epoch(connector, 0).await;
+        self.lock_trust().check_reported_generation(&signed).err()
     }
 
     async fn check_node(&self, connector: &Connector) -> Option<NodeAnswer> {

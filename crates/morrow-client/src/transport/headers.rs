@@ -23,6 +23,7 @@ impl Client {
     /// Returns a recent header. An old one costs time and never safety, because its ids have expired.
     pub async fn fetch_latest_header(&self) -> Result<LogHeader, ClientError> {
         let epochs = &self.shared.epochs;
+        epochs.require_confirmed_keys().await?;
         let (header, result) = epochs
             .headers
             .find_latest_header(&epochs.get_network())
@@ -39,6 +40,7 @@ impl Client {
     /// node. One that is not ready may hold a block that the network has lost and replaced.
     pub async fn fetch_header(&self, height: Height) -> Option<LogHeader> {
         let epochs = &self.shared.epochs;
+        epochs.confirm_keys().await.ok()?;
         let mut answers = epochs.headers.hedge_requests(|connector| async move {
             let header =
                 connector.fetch_header(Some(height), self.get_network(), self.get_verifier());

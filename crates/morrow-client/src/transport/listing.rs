@@ -81,6 +81,7 @@ impl TransferLister {
         start: LogPosition,
         waits_for_block: bool,
     ) -> Result<TransferPage, ClientError> {
+        self.client.shared.epochs.require_confirmed_keys().await?;
         if self.source_index == 0 || self.preferred_at.elapsed() > FAILOVER_DURATION {
             (self.source_index, self.preferred_at) = (0, Instant::now());
         }

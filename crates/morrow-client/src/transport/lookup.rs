@@ -66,6 +66,7 @@ impl LookupClient {
         sender: PublicKey,
         id: TransferId,
     ) -> Result<Lookup, ClientError> {
+        drop(self.epochs.start_key_check());
         let mut targets = self.epochs.get_targets().to_vec();
         targets.sort_by_cached_key(|target| target.is_late());
         let mut unanswered = BTreeSet::new();
@@ -114,6 +115,9 @@ impl LookupClient {
             let target = &targets[position];
             target.set_late(answer.is_err());
             let signer = answer.as_ref().ok().and_then(|(_, signer)| *signer);
+            if matches!(answer, Ok((Answer::Receipt(_), _))) {
+                self.epochs.require_confirmed_keys().await?;
+            }
             match answer.and_then(|(answer, _)| self.check_answer(answer, sender, id)) {
                 Ok(Answer::Receipt(receipt)) => {
                     self.epochs.check_header(&receipt.certified.header).await?;
@@ -226,6 +230,8 @@ async fn request_answer(
             let result = epochs
                 .fetch_missing_keys(&target.connector, &receipt.certified)
                 .await;
+            result.map_err(|error| error.to_string())?;
+            let result = epochs.fetch_early_ids(&target.connector, receipt).await;
             result.map_err(|error| error.to_string())?;
         }
         (Answer::Expired, Some(claimant)) if !is_trusted => {

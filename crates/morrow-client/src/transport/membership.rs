@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use morrow_api::proto::{self, membership_client::MembershipClient};
+use morrow_crypto::Digest;
 use morrow_types::{
     CertifiedHeader, Genesis, Handover, LogVerifier, MemberId, Network, Package, SignedGeneration,
     encode,
@@ -34,8 +35,10 @@ impl Client {
 impl Connector {
     /// Returns the node's genesis, which the caller must compare with the network id.
     pub(super) async fn get_genesis(&self) -> Result<Genesis, ClientError> {
-        let genesis =
-            self.decode_field("genesis", &self.request_handover(Some(0)).await?.genesis)?;
+        let genesis = self.decode_field(
+            "genesis",
+            &self.request_handover(Some(0), false).await?.genesis,
+        )?;
         genesis.ok_or_else(|| self.create_error("the node does not prove the members of epoch 0"))
     }
 
@@ -89,9 +92,13 @@ impl Connector {
     async fn request_handover(
         &self,
         epoch: Option<u64>,
+        is_digest_only: bool,
     ) -> Result<proto::GetHandoverResponse, ClientError> {
         let mut client = MembershipClient::new(self.create_channel());
-        let call = client.get_handover(proto::GetHandoverRequest { epoch });
+        let call = client.get_handover(proto::GetHandoverRequest {
+            epoch,
+            is_digest_only,
+        });
         await_response(call)
             .await
             .map_err(|reason| self.create_error(reason))
@@ -123,8 +130,14 @@ impl Connector {
         Ok(Some(Arc::new(handover)))
     }
 
+    /// Returns the digest that the node claims for the header of its latest handover.
+    pub(super) async fn get_handover_digest(&self) -> Option<Digest> {
+        let response = self.request_handover(None, true).await.ok()?;
+        response.digest[..].try_into().ok().map(Digest)
+    }
+
     async fn download_handover(&self, epoch: Option<u64>) -> Result<Option<Handover>, ClientError> {
-        let response = self.request_handover(epoch).await?;
+        let response = self.request_handover(epoch, false).await?;
         let handover: Option<Handover> = self.decode_field("handover", &response.handover)?;
         match handover.as_ref().map(Handover::get_epoch).zip(epoch) {
             Some((actual, expected)) if actual != expected => Err(self.create_error(format!(

@@ -14,6 +14,7 @@ mod headers;
 mod hedge;
 mod height_bound;
 mod id_clock;
+mod key_check;
 mod lag_probe;
 mod listing;
 mod log_search;
@@ -73,6 +74,10 @@ pub enum ClientError {
     )]
     UnconfirmedGeneration,
     #[error(
+        "too few nodes confirm that the group key is the current one; to trust one node, list it alone"
+    )]
+    UnconfirmedKey,
+    #[error(
         "the nodes report generation {0}, which is not the genesis file's, and prove no approval by the latest admins that this reader knows. Ask the network's admins; if they confirm that id, run `morrow genesis update --accept-generation ID`"
     )]
     UnprovenGeneration(Digest),
@@ -116,17 +121,22 @@ async fn await_response<T>(
     }
 }
 
+fn check_network_id(network_id: &[u8], expected: Digest) -> Result<(), String> {
+    if network_id != expected.0 {
+        return Err(format!(
+            "the validator is not in network {expected}, which genesis defines"
+        ));
+    }
+    Ok(())
+}
+
 /// Compares a validator's reported network id and index with the expected ones. That detects a
 /// wrong address, but not a lie.
 fn check_identity(
     (network_id, index): (&[u8], u32),
     (expected_network_id, expected_index): (Digest, Option<MemberId>),
 ) -> Result<(), String> {
-    if network_id != expected_network_id.0 {
-        return Err(format!(
-            "the validator is not in network {expected_network_id}, which genesis defines"
-        ));
-    }
+    check_network_id(network_id, expected_network_id)?;
     if index == morrow_api::OBSERVER_INDEX {
         return Err(
             "the observer has no receipt, and only validators can confirm that none exists"

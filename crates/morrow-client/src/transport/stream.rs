@@ -9,7 +9,7 @@ use std::time::Duration;
 use morrow_api::proto::submit_stream_response::Response;
 use morrow_api::{Answer, BusyReason, DecodeError, ExpiryKey, decode_block_receipts, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{CertifiedHeader, ValidatorIndex};
+use morrow_types::{CertifiedHeader, Receipt, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +18,8 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::epoch_tracker::EpochTracker;
 use super::send_queue::SendQueue;
-use super::{Connector, check_identity, describe_error};
+use super::{ClientError, Connector, check_identity, describe_error};
+use crate::receipt_verifier::postdates_key;
 use crate::{Input, SubmitterConfig};
 
 /// Groups of submissions that await the next stream. Further ones are dropped and time out.
@@ -136,14 +137,8 @@ impl SubmitStream {
             for input in unchecked.recv().await.ok_or("the stream has ended")? {
                 // One failure defers the rest of the response, because each can take seconds.
                 if let Some(certified) = get_receipt_header(&input).filter(|_| !has_failed) {
-                    let is_confirmed = self.epochs.check_header(&certified.header).await.is_ok();
+                    has_failed = self.check_receipt(certified, &input).await.is_err();
                     self.epochs.require_running()?;
-                    has_failed = !is_confirmed
-                        || self
-                            .epochs
-                            .fetch_missing_keys(&self.connector, certified)
-                            .await
-                            .is_err();
                 }
                 if has_failed {
                     // The submitter would take a receipt under an unknown key for a false proof.
@@ -153,6 +148,22 @@ impl SubmitStream {
                 }
             }
             self.send_event(StreamEvent::Inputs(checked)).await?;
+        }
+    }
+
+    async fn check_receipt(
+        &self,
+        certified: &CertifiedHeader,
+        input: &Input,
+    ) -> Result<(), ClientError> {
+        self.epochs.confirm_keys().await?;
+        self.epochs.check_header(&certified.header).await?;
+        self.epochs
+            .fetch_missing_keys(&self.connector, certified)
+            .await?;
+        match get_receipt(input) {
+            Some(receipt) => self.epochs.fetch_early_ids(&self.connector, receipt).await,
+            None => Ok(()),
         }
     }
 
@@ -204,10 +215,13 @@ impl SubmitStream {
                 Some(Response::Heartbeat(heartbeat)) => {
                     (is_identified, is_ready) = (true, heartbeat.is_ready);
                     let input = self.decode_heartbeat(&heartbeat)?;
-                    (self
+                    let comparison = self
                         .epochs
-                        .compare_generation(&self.connector, &heartbeat.generation))
-                    .await?;
+                        .compare_generation(&self.connector, &heartbeat.generation);
+                    if let Err(error) = comparison.await {
+                        self.epochs.check_withdrawn_epoch().await;
+                        return Err(error.into());
+                    }
                     self.start_epoch_fetch(&mut epoch_fetches, heartbeat.epoch);
                     let estimate = Duration::from_millis(heartbeat.delay_estimate_ms.into());
                     vec![
@@ -243,7 +257,8 @@ impl SubmitStream {
                 get_receipt_header(input).is_some_and(|CertifiedHeader { header, .. }| {
                     header.view.get_epoch() > self.epochs.headers.verifier.get_epoch()
                         || !self.epochs.is_known_current(header)
-                })
+                }) || get_receipt(input)
+                    .is_some_and(|it| postdates_key(&*self.epochs.headers.verifier, it))
             };
             let unchecked = Vec::from_iter(inputs.extract_if(.., needs_check));
             if !unchecked.is_empty() {
@@ -325,10 +340,16 @@ impl SubmitStream {
 fn get_receipt_header(input: &Input) -> Option<&CertifiedHeader> {
     match input {
         Input::Receipts { certified, .. } => Some(certified),
+        _ => get_receipt(input).map(|receipt| &receipt.certified),
+    }
+}
+
+fn get_receipt(input: &Input) -> Option<&Receipt> {
+    match input {
         Input::Answer {
             answer: Answer::Receipt(receipt) | Answer::Conflict(receipt),
             ..
-        } => Some(&receipt.certified),
+        } => Some(receipt),
         _ => None,
     }
 }

@@ -68,19 +68,19 @@ impl TrustState {
 
     /// Returns whether the configuration of `epoch`, or of a later one, is known.
     pub fn has_reached(&self, epoch: u64) -> bool {
-        (self.latest.as_ref()).is_some_and(|it| it.configuration.change.epoch >= epoch)
+        (self.get_latest()).is_some_and(|it| it.configuration.change.epoch >= epoch)
     }
 
     /// Returns the epoch whose members and admins are believed. There is none while a header or a
     /// stored key shows that a later epoch has started.
     pub fn get_current_epoch(&self) -> Option<&VerifiedEpoch> {
-        (self.latest.as_ref()).filter(|_| self.has_reached(self.verifier.get_epoch()))
+        (self.get_latest()).filter(|_| self.has_reached(self.verifier.get_epoch()))
     }
 
     /// Returns the network with the size and the parameters of the latest known configuration.
     pub fn get_network(&self) -> Network {
         let mut network = self.network;
-        if let Some(VerifiedEpoch { configuration, .. }) = &self.latest {
+        if let Some(VerifiedEpoch { configuration, .. }) = self.get_latest() {
             network.validator_count = configuration.change.members.len();
             network.quorum = configuration.get_quorum();
             network.parameters = configuration.change.parameters;
@@ -91,6 +91,31 @@ impl TrustState {
     /// Fails if a quorum of the current admins has signed `signed`, and it is later than the reader's
     /// generation. Any node can replay an earlier document, or one that retired admins have signed.
     pub fn check_generation(&mut self, signed: &SignedGeneration) -> Result<(), StopCause> {
+        self.check_approvals(signed, Self::get_current_epoch)
+    }
+
+    /// Like [`Self::check_generation`], for a generation that more nodes report than can be hostile.
+    /// If it has withdrawn the reader's epoch, no node serves those admins, so the latest known count.
+    pub fn check_reported_generation(
+        &mut self,
+        signed: &SignedGeneration,
+    ) -> Result<(), StopCause> {
+        self.check_approvals(signed, Self::get_latest)
+    }
+
+    /// A later key can show that retired shares have certified the latest epoch.
+    fn get_latest(&self) -> Option<&VerifiedEpoch> {
+        self.latest.as_ref().filter(|it| {
+            let Configuration { change, threshold } = &*it.configuration;
+            !(self.verifier).is_retired_before(threshold.get_group_key(), change.epoch)
+        })
+    }
+
+    fn check_approvals(
+        &mut self,
+        signed: &SignedGeneration,
+        get_signers: fn(&Self) -> Option<&VerifiedEpoch>,
+    ) -> Result<(), StopCause> {
         let generation = &signed.generation;
         if let Some(handover) = &generation.kept_handover {
             // It fails if the document descends from a sibling of the reader's generation.
@@ -99,8 +124,7 @@ impl TrustState {
         let min_timestamp_ms = self.verifier.get_table().get_last_row().min_timestamp_ms;
         let has_ended = generation.network == self.network.id
             && generation.min_timestamp_ms > min_timestamp_ms
-            && (self.get_current_epoch())
-                .is_some_and(|it| signed.is_approved_by(&it.configuration));
+            && get_signers(self).is_some_and(|it| signed.is_approved_by(&it.configuration));
         if has_ended {
             return Err(StopCause::GenerationEnded {
                 kept_height: generation.get_kept_height(),

@@ -21,4 +21,9 @@ pub enum StopCause {
         "block {0} lists a recovery by an earlier release, whose abandoned blocks still verify. The network's admins must start a generation with `morrow recover`; then start again with its genesis file"
     )]
     RecoveryWithoutGeneration(Height),
+    /// One group key has certified two different handovers. The earlier one precedes this height.
+    #[error(
+        "the nodes prove different group keys from height {0} on, so retired shares have been misused. Get the current genesis file from the network's admins, and start again"
+    )]
+    ConflictingKeys(Height),
 }

@@ -222,9 +222,9 @@ async fn old_receipt_needs_a_check_unless_one_node_is_listed() {
     assert!(matches!(result, Ok(Lookup::Found(_))));
 }
 
-/// No node serves the admins of the withdrawn epoch, so no document can stop this reader.
+/// No node serves the admins of the withdrawn epoch, so those of the kept epoch count.
 #[tokio::test]
-async fn reader_of_a_withdrawn_key_names_the_generation_that_the_nodes_report() {
+async fn reader_of_a_withdrawn_key_stops_at_the_generation_that_the_nodes_report() {
     let mut mock = MockNetwork::start(&[Honest; 4]).await;
     let mut withdrawn = TestLog::new(4, mock.network.parameters);
     withdrawn.append_block(get_unix_ms(), &[]);
@@ -238,6 +238,17 @@ async fn reader_of_a_withdrawn_key_names_the_generation_that_the_nodes_report() 
     let client = mock.create_client(ClientConfig::default());
     let error = client.fetch_latest_header().await.unwrap_err().to_string();
     assert!(error.contains(&id), "{error}");
+    let transfer = sign_transfer(&mock.network, get_unix_ms(), 9);
+    let outcome = mock
+        .create_client(ClientConfig::default())
+        .submit(transfer)
+        .await;
+    assert_eq!(outcome, Outcome::Unknown(UnknownCause::Stopped));
+    let mut follower = mock.create_follower(FollowConfig::new(Height(9)));
+    assert_stopped(
+        follower.next_block().await,
+        client.get_stop_cause().unwrap(),
+    );
 }
 
 #[tokio::test]

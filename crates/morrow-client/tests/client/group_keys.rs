@@ -1,10 +1,16 @@
 //! Readers of a log whose group key changes.
 
-use morrow_client::{ClientConfig, FollowConfig, Lookup, Outcome, get_unix_ms};
-use morrow_types::{MAX_ID_LEAD_MS, Transfer};
+use std::time::Duration;
+
+use morrow_client::{
+    ClientConfig, FollowConfig, Lookup, Outcome, StopCause, TrustState, get_unix_ms,
+};
+use morrow_types::{Height, MAX_ID_LEAD_MS, Transfer};
 
 use crate::generations::{assert_follows_log, list_transfers, look_up};
-use crate::support::mock::Behavior::{AbandonedReceipts, Honest, Lagging, Pruned};
+use crate::support::mock::Behavior::{
+    self, AbandonedReceipts, Honest, Lagging, Pruned, SlowStatus, Stopped,
+};
 use crate::support::mock::MockNetwork;
 use crate::support::{TestLog, sign_transfer};
 
@@ -45,7 +51,7 @@ async fn receipt_under_an_unknown_key_blames_no_validator() {
     let client = mock.create_client(ClientConfig::default());
     let release_handover = async {
         while client.get_snapshot().await.statistics.resend_count == 0 {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
         mock.log.lock().unwrap().handover = handover;
     };
@@ -95,36 +101,104 @@ async fn retired_key_acknowledges_no_later_transfer_at_one_of_its_own_heights() 
     assert_eq!(lookup, Lookup::NotYetKnown);
 }
 
-/// The first node has the retired key of genesis, and continues it with `handover_count` own keys.
-async fn assert_no_forged_block_is_read(handover_count: usize) {
-    let mock = MockNetwork::start(&[AbandonedReceipts, Honest, Honest, Honest]).await;
+/// The first node has the retired key of genesis, and continues it with `forge`. Also returns a
+/// transfer that only that node has ordered, and its height.
+async fn start_with_retired_key(
+    behaviors: [Behavior; 3],
+    forge: fn(&mut TestLog),
+) -> (MockNetwork, Transfer, Height) {
+    let mock = MockNetwork::start(&[&[AbandonedReceipts], &behaviors[..]].concat()).await;
     let mut forged = TestLog::new(4, mock.network.parameters);
     forged.append_block(get_unix_ms(), &[]);
-    (0..handover_count).for_each(|_| forged.replace_key(7));
-    let height = forged
-        .append_block(get_unix_ms(), &[])
-        .certified
-        .header
-        .height;
-    {
-        let mut log = mock.log.lock().unwrap();
-        log.replace_key(4);
-        (log.previous_blocks, log.previous_handover) = (forged.blocks, forged.handover);
+    forge(&mut forged);
+    let transfer = sign_transfer(&mock.network, get_unix_ms(), 1);
+    let block = forged.append_block(get_unix_ms(), std::slice::from_ref(&transfer));
+    let mut log = mock.log.lock().unwrap();
+    log.replace_key(4);
+    (log.previous_blocks, log.previous_handover) = (forged.blocks, forged.handover);
+    drop(log);
+    (mock, transfer, block.certified.header.height)
+}
+
+/// Each read is the first of its client. Returns why the last client has stopped, if it has.
+async fn assert_no_forgery_is_believed(
+    behaviors: [Behavior; 3],
+    forge: fn(&mut TestLog),
+) -> Option<StopCause> {
+    let (mock, transfer, height) = start_with_retired_key(behaviors, forge).await;
+    let timeout = Duration::from_secs(10);
+    let mut follower = mock.create_follower(FollowConfig {
+        unavailable_timeout: timeout,
+        ..FollowConfig::new(height)
+    });
+    follower.set_idle_timeout(timeout);
+    assert!(
+        follower.next_block().await.is_err(),
+        "the forged block is accepted"
+    );
+    let create_client = || {
+        mock.create_client(ClientConfig {
+            timeout: Some(timeout),
+            ..ClientConfig::default()
+        })
+    };
+    let lookup = look_up(&create_client(), &transfer).await;
+    assert!(!matches!(lookup, Ok(Lookup::Found(_))));
+    let header = create_client().fetch_latest_header().await;
+    assert!(!header.is_ok_and(|it| it.height == height));
+    let (client, key) = (create_client(), transfer.to_ref().compute_key());
+    if let Outcome::Acknowledged(receipt) = client.submit(transfer).await {
+        assert_eq!(Some(receipt), mock.log.lock().unwrap().find_receipt(key));
     }
-    let mut follower = mock.create_follower(FollowConfig::new(height));
-    follower.set_idle_timeout(std::time::Duration::from_secs(10));
-    let result = follower.next_block().await;
-    assert!(result.is_err(), "known issue: the forged block is accepted");
+    client.get_stop_cause()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_reader_with_an_outdated_genesis_file_refuses_a_retired_key() {
-    assert_no_forged_block_is_read(0).await;
+async fn reader_with_an_outdated_genesis_file_refuses_a_retired_key() {
+    let check = |behavior| assert_no_forgery_is_believed([behavior; 3], |_| {});
+    let causes = tokio::join!(check(Honest), check(SlowStatus(2000)));
+    assert_eq!(causes, (None, None));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_reader_with_an_outdated_genesis_file_refuses_a_rival_handover() {
-    assert_no_forged_block_is_read(2).await;
+#[should_panic(expected = "the forged block is accepted")]
+async fn known_issue_reader_that_reaches_no_current_node_refuses_a_retired_key() {
+    assert_no_forgery_is_believed([Stopped; 3], |_| {}).await;
+}
+
+#[tokio::test]
+async fn reader_with_an_outdated_genesis_file_refuses_a_rival_handover() {
+    let causes = tokio::join!(
+        assert_no_forgery_is_believed([Honest; 3], |log| (0..2).for_each(|_| log.replace_key(7))),
+        // The true key and members, at a later height.
+        assert_no_forgery_is_believed([SlowStatus(500); 3], |log| log.replace_key(4)),
+    );
+    let expected = Some(StopCause::ConflictingKeys(Height(2)));
+    assert_eq!(causes, (expected, expected));
+}
+
+#[tokio::test]
+async fn rival_handover_stops_no_reader_with_the_current_genesis_file() {
+    let forge = |log: &mut TestLog| (0..2).for_each(|_| log.replace_key(7));
+    let (mut mock, transfer, _) = start_with_retired_key([Honest; 3], forge).await;
+    mock.install_genesis();
+    let (client, key) = (
+        mock.create_client(ClientConfig::default()),
+        transfer.to_ref().compute_key(),
+    );
+    let outcome = client.submit(transfer).await;
+    let expected = mock.log.lock().unwrap().find_receipt(key);
+    assert_eq!(Some(outcome), expected.map(Outcome::Acknowledged));
+}
+
+#[test]
+fn true_key_withdraws_the_members_that_retired_shares_have_named() {
+    let [mut log, mut forged] = [(); 2].map(|()| TestLog::new(4, Default::default()));
+    let mut state = TrustState::new(log.network, (*log.verifier).clone().into());
+    forged.grow_network(7);
+    log.replace_key(4);
+    for (handover, expected_count) in [(forged.handover, 7), (log.handover, 4)] {
+        state.add_handover(&handover.unwrap()).unwrap();
+        assert_eq!(state.get_network().validator_count, expected_count);
+    }
 }

@@ -29,13 +29,22 @@ impl GenesisDocuments {
     pub fn find_handover(
         &self,
         handovers: &[Arc<Handover>],
-        epoch: Option<u64>,
+        proto::GetHandoverRequest {
+            epoch,
+            is_digest_only,
+        }: proto::GetHandoverRequest,
     ) -> Response<proto::GetHandoverResponse> {
         let handover = handovers
             .iter()
             .rfind(|it| epoch.is_none_or(|epoch| epoch == it.get_epoch()));
+        let digest = handover.map(|it| it.certified.header.compute_digest().0.to_vec());
         Response::new(proto::GetHandoverResponse {
-            handover: handover.map(encode).unwrap_or_default().into(),
+            digest: digest.unwrap_or_default().into(),
+            handover: handover
+                .filter(|_| !is_digest_only)
+                .map(encode)
+                .unwrap_or_default()
+                .into(),
             genesis: if epoch == Some(0) {
                 self.genesis.clone()
             } else {

@@ -66,11 +66,10 @@ impl Membership for MembershipService {
         request: Request<proto::GetHandoverRequest>,
     ) -> Result<Response<proto::GetHandoverResponse>> {
         let snapshot = self.api.snapshot.get();
-        let epoch = request.get_ref().epoch;
         Ok(self
             .api
             .documents
-            .find_handover(&snapshot.membership.handovers, epoch))
+            .find_handover(&snapshot.membership.handovers, request.into_inner()))
     }
 
     async fn get_generation(

@@ -141,7 +141,7 @@ impl Membership for HandoverService {
         Ok(self
             .0
             .documents
-            .find_handover(&self.0.membership.lock().handovers, request.get_ref().epoch))
+            .find_handover(&self.0.membership.lock().handovers, request.into_inner()))
     }
 
     async fn get_generation(

@@ -289,8 +289,7 @@ fn generation_under_a_wrong_year_is_not_approved_without_a_confirmation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn known_issue_receipt_from_a_clock_step_is_found_after_a_refresh() {
+async fn receipt_from_a_clock_step_is_found_after_a_refresh() {
     let clocks = ClockNetwork::start().await;
     clocks.set_error(ALL, HOUR_SECONDS);
     clocks.wait_for_metric(0, LAG, HOUR_SECONDS - 200..HOUR_SECONDS + 200);
@@ -306,11 +305,7 @@ async fn known_issue_receipt_from_a_clock_step_is_found_after_a_refresh() {
     assert_eq!(look_up_receipt().await.unwrap(), expected);
 
     (clocks.network).read_output("reconfigure rehearse --directory . --timeout 90");
-    let result = look_up_receipt().await;
-    assert!(
-        result.as_ref().is_ok_and(|lookup| *lookup == expected),
-        "known issue: the true receipt is refused: {result:?}"
-    );
+    assert_eq!(look_up_receipt().await.unwrap(), expected);
 }
 
 /// Member 0 proposes and approves while its clock is wrong. The others refuse that time.

@@ -1044,16 +1044,20 @@ class GetHandoverRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     EPOCH_FIELD_NUMBER: _builtins.int
+    IS_DIGEST_ONLY_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch that the handover starts. Without it, the latest."""
+    is_digest_only: _builtins.bool
+    """Whether to omit `handover` from the response."""
     def __init__(
         self,
         *,
         epoch: _builtins.int | None = ...,
+        is_digest_only: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_epoch", b"_epoch", "epoch", b"epoch"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_epoch", b"_epoch", "epoch", b"epoch"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_epoch", b"_epoch", "epoch", b"epoch", "is_digest_only", b"is_digest_only"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__epoch: _TypeAlias = _typing.Literal["epoch"]  # noqa: Y015
     _WhichOneofArgType__epoch: _TypeAlias = _typing.Literal["_epoch", b"_epoch"]  # noqa: Y015
@@ -1067,19 +1071,23 @@ class GetHandoverResponse(_message.Message):
 
     HANDOVER_FIELD_NUMBER: _builtins.int
     GENESIS_FIELD_NUMBER: _builtins.int
+    DIGEST_FIELD_NUMBER: _builtins.int
     handover: _builtins.bytes
     """Empty if the validator holds no such handover. Epoch 0 has none."""
     genesis: _builtins.bytes
     """Only if epoch 0 was requested: the canonical encoding of genesis, which lists its members."""
+    digest: _builtins.bytes
+    """The digest of the handover's header. Empty before release 0.5.0."""
     def __init__(
         self,
         *,
         handover: _builtins.bytes = ...,
         genesis: _builtins.bytes = ...,
+        digest: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["genesis", b"genesis", "handover", b"handover"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["digest", b"digest", "genesis", b"genesis", "handover", b"handover"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

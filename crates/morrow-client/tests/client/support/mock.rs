@@ -171,6 +171,7 @@ impl MockNetwork {
     pub fn install_genesis(&mut self) {
         let log = self.log.lock().unwrap();
         (self.network, self.verifier) = (log.network, (*log.verifier).clone());
+        self.verifier.trust_learned_keys();
     }
 
     pub fn create_verifier(&self) -> Arc<LogVerifier> {
@@ -522,6 +523,12 @@ impl Membership for MockValidator {
         Ok(Response::new(proto::GetHandoverResponse {
             handover: handover.map(encode).unwrap_or_default().into(),
             genesis: encode(&log.genesis).into(),
+            digest: Vec::from_iter(
+                handover
+                    .iter()
+                    .flat_map(|it| it.certified.header.compute_digest().0),
+            )
+            .into(),
         }))
     }
 

@@ -301,8 +301,7 @@ fn generation_takes_no_handover_from_the_other_side_of_a_fork() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_reader_of_an_abandoned_epoch_stops_at_the_new_generation() {
+fn reader_of_an_abandoned_epoch_stops_at_the_new_generation() {
     let mut network = TestNetwork::start(&[]);
     network.back_up_founders();
     network.read_output("reconfigure rehearse --directory .");
@@ -315,10 +314,7 @@ fn known_issue_reader_of_an_abandoned_epoch_stops_at_the_new_generation() {
     let output = network.run_client("genesis update --directory reader");
     assert!(!output.status.success());
     let error = String::from_utf8(output.stderr).unwrap();
-    assert!(
-        error.contains("the generation ended"),
-        "known issue: {error}"
-    );
+    assert!(error.contains("the generation ended"), "{error}");
 }
 
 #[test]
