@@ -2,6 +2,7 @@
 
 pub mod address;
 pub mod archive;
+mod archive_upload;
 #[cfg(feature = "simulation")]
 pub mod attack;
 pub mod bench;
