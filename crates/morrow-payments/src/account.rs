@@ -66,10 +66,15 @@ impl Account {
                 (TagKey::from_signer(&*signer)?, Signer::External(signer))
             }
         };
+        let schedule = match (&signer, SlotSchedule::new(network, &sender)) {
+            // The same key has other tags in a key file, so the ids from there must count as unknown.
+            (Signer::External(_), schedule) => schedule.bind_to_tag_key(&tag_key),
+            (_, schedule) => schedule,
+        };
         Ok(Self {
             sender,
             network: *network,
-            schedule: SlotSchedule::new(network, &sender),
+            schedule,
             tag_key,
             signer,
             requires_generation: AtomicBool::new(false),
@@ -85,6 +90,10 @@ impl Account {
     /// Validators cannot list the transfers of a master key, because they do not know its senders.
     pub fn is_master(&self) -> bool {
         matches!(self.signer, Signer::Master(_))
+    }
+
+    pub fn is_external(&self) -> bool {
+        matches!(self.signer, Signer::External(_))
     }
 
     pub fn check_account(&self, reference: &Reference) -> Result<(), PolicyViolation> {

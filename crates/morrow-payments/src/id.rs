@@ -83,6 +83,15 @@ impl SlotSchedule {
         }
     }
 
+    /// Returns a schedule whose ids have other times than those of any other `tag_key` of the sender.
+    pub fn bind_to_tag_key(self, tag_key: &TagKey) -> Self {
+        let random = u64::from_le_bytes(tag_key.compute_fingerprint().as_rchunks().1[0]);
+        Self {
+            offset_ms: self.offset_ms + 1 + random % (self.length_ms - 1),
+            ..self
+        }
+    }
+
     /// Returns the slot that contains the block time `timestamp_ms`.
     pub fn get_slot(&self, timestamp_ms: u64) -> u64 {
         timestamp_ms.saturating_sub(self.offset_ms) / self.length_ms

@@ -5,6 +5,7 @@ use morrow_crypto::Digest;
 use morrow_types::TransferId;
 
 use super::Engine;
+use crate::account::Account;
 
 /// Why the state file pays nothing until the user acts.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -17,6 +18,19 @@ pub enum BlockingCondition {
         "the log has transfers of this key that the state file cannot account for, such as id {0}. If release 0.1.0 paid references with them, use the latest state file that it wrote. If they paid no reference that you could submit again, run `morrow reconcile --ignore-unknown-ids {0}`"
     )]
     UnknownId(TransferId),
+    #[error(
+        "this key has signed transfers outside its token or with --id, such as id {0}, and the token would pay their references again. If it was imported from a key file, create a new key in the token, with that file as its --predecessor. If they paid no reference, run `morrow reconcile --ignore-unknown-ids {0}`"
+    )]
+    UsedOutsideToken(TransferId),
+}
+
+impl BlockingCondition {
+    pub fn from_unknown_id(account: &Account, id: TransferId) -> Self {
+        match account.is_external() {
+            true => Self::UsedOutsideToken(id),
+            false => Self::UnknownId(id),
+        }
+    }
 }
 
 impl Engine {
@@ -36,7 +50,8 @@ impl Engine {
         }
         let unknown_id = self.get_network(self.network_number).unknown_id;
         let unknown_id = unknown_id.filter(|_| self.summary.may_lack_random_ids);
-        Ok((unknown_id.map(TransferId::from_bytes).transpose()?).map(BlockingCondition::UnknownId))
+        Ok((unknown_id.map(TransferId::from_bytes).transpose()?)
+            .map(|id| BlockingCondition::from_unknown_id(&self.account, id)))
     }
 
     /// Gives an unused file the account's network.

@@ -125,10 +125,13 @@ impl Engine {
         self.attempts.load_update(attempts);
         self.settled_transfers.clear();
         self.network_number = self.add_network(self.account.network.id);
+        if self.summary.tag_key_fingerprint.is_none() && self.account.is_external() {
+            self.summary.may_lack_random_ids = true;
+        }
         let fingerprint = self.account.tag_key.compute_fingerprint();
         ensure!(
             *self.summary.tag_key_fingerprint.get_or_insert(fingerprint) == fingerprint,
-            "the key's token signs differently than at the file's first use, so it would pay each reference again"
+            "the key derives other ids than at the file's first use, as after a move into another token, so it would pay each reference again"
         );
         self.check_lost_blocks()?;
         // Their attempts are gone, so the changes would add these payments without their references.

@@ -24,7 +24,7 @@ impl StateFile {
     /// Allows payments although the log has transfers of the key whose random ids the state file lacks,
     /// on the user's word that they pay no reference. `first_id` is that of the first one.
     pub async fn ignore_unknown_ids(&self, first_id: TransferId) -> Result<()> {
-        self.lift_condition(BlockingCondition::UnknownId(first_id))
+        self.lift_condition(BlockingCondition::from_unknown_id(&self.account, first_id))
             .await
             .with_context(|| format!("cannot ignore id {first_id}"))
     }
@@ -91,7 +91,9 @@ impl StateFile {
                 Some(BlockingCondition::OtherNetwork(_)) => {
                     engine.summary.current_network = Some(engine.network_number);
                 }
-                Some(BlockingCondition::UnknownId(_)) => engine.summary.may_lack_random_ids = false,
+                Some(BlockingCondition::UnknownId(_) | BlockingCondition::UsedOutsideToken(_)) => {
+                    engine.summary.may_lack_random_ids = false
+                }
                 None => {}
             }
             Ok(actual)

@@ -2,7 +2,7 @@
 
 use morrow_client::get_unix_ms;
 use morrow_payments::Timestamp;
-use morrow_types::Address;
+use morrow_types::{Address, TransferId};
 
 use super::*;
 use crate::client_support::parse_json_lines;
@@ -10,6 +10,14 @@ use crate::payments::{SHORT_LIFETIME, wait_for_time};
 use crate::support::assert_failure;
 
 const SOFTHSM_MODULE: &str = "/usr/lib/softhsm/libsofthsm2.so";
+const SLOT_MS: u64 = 40_001;
+/// An Ed25519 key in PKCS#8 is this and its seed.
+const PKCS8_PREFIX: &str = "302e020100300506032b657004220420";
+
+fn get_id_time(transfer: &Value) -> u64 {
+    let id: TransferId = transfer["id"].as_str().unwrap().parse().unwrap();
+    id.get_created_ms()
+}
 
 #[test]
 fn each_derived_account_pays_a_reference_once_also_after_a_restore() {
@@ -38,11 +46,11 @@ fn each_derived_account_pays_a_reference_once_also_after_a_restore() {
         receipt["transfer"]["sender"],
         json!(address.trim().parse::<Address>().unwrap().0)
     );
-    // Another sender's transfer with such an id must not count as a payment.
-    let id = receipt["transfer"]["id"].as_str().unwrap();
-    let command = Account::generate(&network, "other").format_single("r1", 9);
-    network.run_client(&command.replace("--reference r1", &format!("--id {}000000", &id[..30])));
     wait_for_time(slot_end_ms + 500);
+    // Another sender's transfer with an id of the next slot must not count as a payment.
+    let id = TransferId::new(get_id_time(&receipt["transfer"]) + SLOT_MS, &[0; 10]);
+    let command = Account::generate(&network, "other").format_single("r1", 9);
+    network.run_json(&command.replace("--reference r1", &format!("--id {id}")));
     for is_restored in [false, true] {
         gateway.stop(Signal::TERM);
         if is_restored {
@@ -118,6 +126,22 @@ fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
     ] {
         assert_failure(&run(&keygen.replace(text, replacement)), 1, expected);
     }
+    let key_file: Value =
+        serde_json::from_slice(&network.read_file(&format!("{}.key", old.name))).unwrap();
+    let encoded = PKCS8_PREFIX.to_owned() + key_file["secret_key"].as_str().unwrap();
+    network.write_file("old.der", hex::decode(encoded).unwrap());
+    network.run_script(
+"openssl pkey -inform DER -in old.der -out old.pem
+         SOFTHSM2_CONF=softhsm.conf softhsm2-util --import old.pem --token bank --label old --id 02 --pin 1234");
+    run_json(
+        &keygen
+            .replace("new.key", "imported.key")
+            .replace("main%20key", "old"),
+    );
+    let command = old
+        .format_single("r1", 1)
+        .replace(&format!("{}.key", old.name), "imported.key");
+    assert_failure(&run(&command), 1, "outside its token");
     let key = run_json(&format!(
         "{keygen} --genesis genesis.json --predecessor {}.key --cutover {}",
         old.name,
@@ -132,8 +156,7 @@ fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
         new.read_state(),
         old_command.replace(&format!("{}.key", old.name), "new.key"),
     );
-    run_json(&command);
-    wait_for_time(new.get_slot_end_ms(&network));
+    wait_for_time(get_id_time(&run_json(&command)[299]) + 10_500);
     new.restore_state(&backup);
     assert!(
         run_json(&command)
