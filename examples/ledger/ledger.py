@@ -62,6 +62,22 @@ class LedgerError(Exception):
     """The database is inconsistent, or does not belong to the log that is being applied."""
 
 
+class BalanceChanges(dict[tuple[bytes, str], int]):
+    """The balances that one transaction changes, by account and currency."""
+
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self._cursor = database.cursor()
+
+    def __missing__(self, key: tuple[bytes, str]) -> int:
+        query = "SELECT balance FROM balances WHERE account = ? AND currency = ?"
+        row = self._cursor.execute(query, key).fetchone()
+        return int(row[0]) if row else 0
+
+    def write_rows(self) -> None:
+        rows = sorted((*key, str(balance)) for key, balance in self.items())
+        self._cursor.executemany("REPLACE INTO balances VALUES (?, ?, ?)", rows)
+
+
 class Ledger:
     """Net positions per account and currency."""
 
@@ -69,6 +85,9 @@ class Ledger:
         self._database, self._trust, network_id = database, network.trust, network.id
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
+        # A block changes thousands of scattered pages. Both sizes are about 256 MiB.
+        database.execute("PRAGMA cache_size = 65536")
+        database.execute("PRAGMA wal_autocheckpoint = 65536")
         database.executescript(SCHEMA)
         # The first header names the network id as its predecessor.
         database.execute(
@@ -107,9 +126,7 @@ class Ledger:
                 raise LedgerError(
                     f"entries are missing before block {header.height}; {RESTORE_HINT}"
                 )
-            checksum = int(checksum)
-            for sequence, transfer in block.iter_transfers():
-                checksum += self._record_transfer(sequence, header.height, transfer.fields)
+            checksum = int(checksum) + self._record_transfers(block)
             entry_count += header.transfer_count
             database.execute(
                 "UPDATE checkpoint SET height = ?, digest = ?, entry_count = ?, checksum = ?",
@@ -136,11 +153,13 @@ class Ledger:
             query = "SELECT entry_count, checksum FROM checkpoint"
             entry_count, checksum = map(int, database.execute(query).fetchone())
             query = "SELECT sender, receiver, currency, amount FROM entries WHERE height >= ?"
+            balances = BalanceChanges(database)
             for entry in database.execute(f"{query} AND is_applied", [height]):
                 sender, receiver, currency, amount = entry
-                self._add_to_balance(sender, currency, int(amount))
-                self._add_to_balance(receiver, currency, -int(amount))
+                balances[sender, currency] += int(amount)
+                balances[receiver, currency] -= int(amount)
                 checksum -= weigh_transfer(*entry)
+            balances.write_rows()
             database.execute(
                 "INSERT INTO withdrawn_entries SELECT ?, * FROM entries WHERE height >= ?",
                 [self._trust.generation, height],
@@ -160,27 +179,22 @@ class Ledger:
         message = "reversed %d withdrawn entries above height %d; `ledger.py withdrawn` lists them"
         logging.warning(message, count, height - 1)
 
-    def _record_transfer(self, sequence: int, height: int, fields: TransferFields) -> int:
+    def _record_transfers(self, block: Block) -> int:
         """Returns the change of the balances' checksum."""
-        sender, receiver, currency = fields.sender, fields.receiver, fields.currency
-        is_applied = self._get_balance(sender, currency) - fields.amount >= -DEBIT_LIMIT
-        if is_applied:
-            self._add_to_balance(sender, currency, -fields.amount)
-            self._add_to_balance(receiver, currency, fields.amount)
-        values = (str(fields.id), sender, receiver, str(fields.amount), currency, is_applied)
-        self._database.execute(
-            "INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (sequence, height, *values)
-        )
-        return is_applied * weigh_transfer(sender, receiver, currency, fields.amount)
-
-    def _get_balance(self, account: bytes, currency: str) -> int:
-        query = "SELECT balance FROM balances WHERE account = ? AND currency = ?"
-        row = self._database.execute(query, (account, currency)).fetchone()
-        return int(row[0]) if row else 0
-
-    def _add_to_balance(self, account: bytes, currency: str, amount: int) -> None:
-        row = (account, currency, str(self._get_balance(account, currency) + amount))
-        self._database.execute("INSERT OR REPLACE INTO balances VALUES (?, ?, ?)", row)
+        balances, rows, checksum = BalanceChanges(self._database), [], 0
+        for sequence, transfer in block.iter_transfers():
+            fields = transfer.fields
+            sender, receiver, currency = fields.sender, fields.receiver, fields.currency
+            is_applied = balances[sender, currency] - fields.amount >= -DEBIT_LIMIT
+            if is_applied:
+                balances[sender, currency] -= fields.amount
+                balances[receiver, currency] += fields.amount
+                checksum += weigh_transfer(sender, receiver, currency, fields.amount)
+            values = (str(fields.id), sender, receiver, str(fields.amount), currency, is_applied)
+            rows.append((sequence, block.header.height, *values))
+        self._database.executemany("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?)", rows)
+        balances.write_rows()
+        return checksum
 
 
 def weigh_account(account: bytes, currency: str) -> int:
