@@ -9,7 +9,6 @@ use morrow_types::{
 };
 
 use super::window::DuplicateWindow;
-use crate::io::Refusal;
 
 /// What sequencing did with one transfer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,8 +16,10 @@ pub(crate) enum Placement {
     At(u32),
     /// Storage must answer: a duplicate, an expired id, or a full window.
     Dropped,
-    /// No block has ordered it, and this one cannot.
-    Refused(Refusal),
+    /// Only a later block can order its id.
+    TooEarly,
+    /// No block has ordered it, and its deadline has passed.
+    PastDeadline,
 }
 
 #[derive(Default)]
@@ -99,13 +100,13 @@ impl BodyInput {
             let placed = transfers.map(|(index, transfer)| {
                 let created_ms = transfer.get_id().get_created_ms();
                 match clock.get_id_age(network, created_ms, timestamp_ms) {
-                    IdAge::TooEarly => Placement::Refused(Refusal::TooEarly),
+                    IdAge::TooEarly => Placement::TooEarly,
                     IdAge::Current
                         if clock.enforces_deadlines
                             && transfer.is_past_deadline(timestamp_ms)
                             && !self.window.contains(&hashed.keys[index]) =>
                     {
-                        Placement::Refused(Refusal::PastDeadline)
+                        Placement::PastDeadline
                     }
                     IdAge::Current if has_capacity && self.window.insert(&hashed.keys[index]) => {
                         last_created_ms = created_ms.max(last_created_ms);

@@ -268,8 +268,11 @@ impl OwnLane {
                     Some(Placement::Dropped) => {
                         resolutions.lookups.push((ticket, transfer.to_transfer()))
                     }
-                    Some(Placement::Refused(refusal)) => {
-                        resolutions.refusals.push((ticket, *refusal))
+                    Some(Placement::TooEarly) => {
+                        resolutions.refusals.push((ticket, Refusal::TooEarly))
+                    }
+                    Some(Placement::PastDeadline) => {
+                        resolutions.refusals.push((ticket, Refusal::PastDeadline))
                     }
                     None if has_expired(transfer) => {
                         resolutions.lookups.push((ticket, transfer.to_transfer()))
