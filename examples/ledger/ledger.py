@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from morrow_client import Block, Client, MorrowError, Network, TransferFields
+from morrow_client import Block, Client, MorrowError, Network
 
 # In minor units. It decides which transfers apply, so every ledger of a network needs the same.
 DEBIT_LIMIT = 100_000_000_000
