@@ -12,16 +12,20 @@ use crate::catalog::{CatalogEntry, ObjectTable};
 use crate::index::{Index, IndexEntry};
 use crate::store::{Extent, MAX_READ_BYTES};
 
+/// Room for the handovers and the block offsets, so that the frames are copied once.
+const SPARE_BYTES: usize = 1 << 20;
+
 struct EncodedFrame {
     start: LogPosition,
     last_height: Height,
     bytes: Vec<u8>,
 }
 
-pub(crate) struct EncodedObject {
-    pub entry: CatalogEntry,
-    pub archive: Bytes,
-    pub index: Bytes,
+/// The compressed blocks of one object, with their index.
+pub struct EncodedObject {
+    pub(crate) entry: CatalogEntry,
+    pub(crate) archive: Bytes,
+    pub(crate) index: Bytes,
 }
 
 /// Has at least one block.
@@ -71,10 +75,13 @@ impl ObjectBuilder {
     }
 
     pub fn is_full(&self, archive: &Archive) -> bool {
-        let byte_count: usize = self.frames.iter().map(|it| it.bytes.len()).sum();
         let heights = self.get_heights();
-        byte_count >= archive.options.object_bytes
+        self.count_bytes() >= archive.options.object_bytes
             || heights.end == archive.get_directory_heights(heights.start).end
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.frames.iter().map(|it| it.bytes.len()).sum()
     }
 
     fn add_frame(&mut self, frame: &ArchiveFrame) {
@@ -111,7 +118,11 @@ impl ObjectBuilder {
                 || heights.contains(&it.certified.header.height.0)
         };
         let handovers = Vec::from_iter(handovers.iter().filter(is_needed).cloned());
-        let (mut archive, mut index, mut frames) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut archive, mut index, mut frames) = (
+            Vec::with_capacity(self.count_bytes() + SPARE_BYTES),
+            Vec::new(),
+            Vec::new(),
+        );
         let mut writer = ArchiveWriter::new(
             &mut archive,
             network,

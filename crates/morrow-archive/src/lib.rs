@@ -21,6 +21,7 @@ mod summary;
 mod uploader;
 
 pub use archive::{Archive, ArchiveOptions};
+pub use builder::EncodedObject;
 pub use error::StoreError;
 #[cfg(feature = "simulation")]
 pub use memory::{MemoryStore, StoreFault};

@@ -33,7 +33,7 @@ impl Publisher {
     }
 
     /// The heights count as covered only once the object, its index and both records were read back.
-    pub(crate) fn publish_object(&self, object: &EncodedObject) -> Result<()> {
+    pub fn publish_object(&self, object: &EncodedObject) -> Result<()> {
         let (archive, heights) = (&self.archive, &object.entry.heights);
         // This fails before any write if another node has taken the URL.
         archive.read_coverage(heights.start)?;

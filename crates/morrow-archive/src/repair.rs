@@ -15,6 +15,8 @@ use crate::error::{Result, StoreError};
 use crate::store::MAX_READ_BYTES;
 use crate::{Archive, Publisher};
 
+/// Beyond this many covered ranges, no source can add another by sending isolated blocks.
+const MAX_RANGE_COUNT: usize = 256;
 /// A larger object is repaired from peers, because its size is unverified.
 const MAX_LOADED_OBJECT_BYTES: u64 = 1 << 30;
 
@@ -57,7 +59,10 @@ impl Publisher {
     ) -> Result<()> {
         let (network, mut chunks) = (self.archive.network, chunks.peekable());
         let first_height = chunks.peek().map(|it| it.certified.header.height);
-        let Some(first_height) = first_height.filter(|it| heights.contains(&it.0)) else {
+        let may_split = self.archive.get_covered_heights()?.len() < MAX_RANGE_COUNT;
+        let is_accepted =
+            |it: &Height| it.0 == heights.start || (may_split && heights.contains(&it.0));
+        let Some(first_height) = first_height.filter(is_accepted) else {
             return Ok(());
         };
         let mut chain = ChainVerifier::new(network, verifier, first_height);

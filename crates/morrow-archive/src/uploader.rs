@@ -1,10 +1,11 @@
 //! Uploads the stored blocks, and lets retention prune them.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use morrow_storage::BlockReader;
 use morrow_types::{Height, LogPosition};
+use rangemap::RangeSet;
 
 use crate::builder::{EncodedObject, ObjectBuilder};
 use crate::error::{Result, ignore_damage};
@@ -15,8 +16,8 @@ pub struct Uploader {
     publisher: Arc<Publisher>,
     blocks: BlockReader,
     builder: Option<ObjectBuilder>,
-    /// Kept until its upload succeeds, so that an outage costs no further compression.
-    pending: Option<EncodedObject>,
+    /// The objects whose upload may be in progress.
+    pending: Vec<Weak<EncodedObject>>,
 }
 
 impl Uploader {
@@ -26,29 +27,36 @@ impl Uploader {
             publisher,
             blocks,
             builder: None,
-            pending: None,
+            pending: Vec::new(),
         }
     }
 
-    /// Compresses the new blocks, and uploads one object if it is complete or `is_final` is set. Returns
-    /// whether it has uploaded one. [`Archive::update_archived_heights`] must have succeeded before.
+    /// Calls [`Self::encode_object`], and publishes its result. Returns whether there was one.
     pub fn upload_object(&mut self, is_final: bool) -> Result<bool> {
-        let archive = self.publisher.archive.clone();
-        if self.pending.is_none()
-            && (self.add_new_blocks(is_final)? || is_final)
-            && let Some(builder) = self.builder.take()
-        {
-            self.pending =
-                Some(builder.encode_object(&archive.network, &self.blocks.read_handovers()?)?);
-        }
-        let Some(object) = &self.pending else {
+        let Some(object) = self.encode_object(is_final)? else {
             return Ok(false);
         };
-        self.publisher.publish_object(object)?;
-        self.pending = None;
+        self.publisher.publish_object(&object)?;
         self.blocks
-            .set_archived_heights(archive.get_intact_heights()?);
+            .set_archived_heights(self.publisher.archive.get_intact_heights()?);
         Ok(true)
+    }
+
+    /// Compresses the new blocks, and returns an object if it is complete or `is_final` is set. It sends no
+    /// request. If the object is dropped before it is published, its blocks are compressed again.
+    pub fn encode_object(&mut self, is_final: bool) -> Result<Option<Arc<EncodedObject>>> {
+        let is_complete = self.add_new_blocks(is_final)? || is_final;
+        let Some(builder) = self.builder.take_if(|_| is_complete) else {
+            return Ok(None);
+        };
+        let (network, handovers) = (
+            &self.publisher.archive.network,
+            self.blocks.read_handovers()?,
+        );
+        let object = Arc::new(builder.encode_object(network, &handovers)?);
+        self.pending.retain(|it| it.strong_count() > 0);
+        self.pending.push(Arc::downgrade(&object));
+        Ok(Some(object))
     }
 
     /// Returns whether the object is complete.
@@ -57,20 +65,22 @@ impl Uploader {
         // Half of the duplicate window, so a wiped validator needs nothing older from its peers.
         let parameters = archive.network.parameters;
         let max_block_count = parameters.transfer_lifetime_ms / parameters.block_interval_ms / 2;
-        let (intact, last_height) = (archive.get_intact_heights()?, self.blocks.get_height().0);
+        // An object leaves `pending` only after it has become intact, so this order misses none.
+        let mut encoded = RangeSet::from_iter(
+            (self.pending.iter().filter_map(Weak::upgrade)).map(|it| it.entry.heights.clone()),
+        );
+        encoded.extend(archive.get_intact_heights()?);
+        encoded.insert(0..archive.options.first_height);
+        let last_height = self.blocks.get_height().0;
         // A validator fetches blocks downward, which must not give each an object of its own.
         let can_start = |heights: &Range<u64>| {
             is_final
-                || heights.start
-                    <= self
-                        .blocks
-                        .get_first_height()
-                        .0
-                        .max(archive.options.first_height)
-                || intact.contains(&(heights.start - 1))
+                || heights.start <= self.blocks.get_first_height().0
+                || encoded.contains(&(heights.start - 1))
                 || heights.end - heights.start >= max_block_count
         };
-        let mut unarchived = self.blocks.list_unarchived_heights().into_iter();
+        let unarchived = self.blocks.list_unarchived_heights();
+        let mut unarchived = unarchived.iter().flat_map(|it| encoded.gaps(it));
         let heights = match self.builder.as_ref().map(|it| it.get_heights().end) {
             Some(next) => {
                 next..unarchived

@@ -10,6 +10,7 @@ fn run_seed(seed: u64, validators: usize, weaken: Option<RecoveryWeakening>) -> 
     run_recovery(RecoveryScenario {
         seed,
         validators,
+        has_archives: false,
         has_changes: false,
         behavior: None,
         weaken,
@@ -40,6 +41,7 @@ fn network_recovers_from_every_disaster() {
 fn network_with_the_smallest_quorum_recovers() {
     for seed in 0..20 {
         let report = run_recovery(RecoveryScenario {
+            has_archives: false,
             has_changes: false,
             behavior: None,
             seed,
@@ -76,6 +78,7 @@ fn run_with_changes(seed: u64, validators: usize, behavior: Option<Behavior>) ->
         seed,
         validators,
         uses_min_quorum: false,
+        has_archives: false,
         has_changes: true,
         behavior,
         weaken: None,
@@ -102,4 +105,23 @@ fn network_recovers_under_every_behavior() {
         .map(|(seed, it)| run_with_changes(seed, 4, Some(*it)));
     let active_count = reports.filter(|it| it.hostile_action_count > 0).count();
     assert!(2 * active_count > Behavior::ALL.len(), "{active_count}");
+}
+
+#[test]
+fn faulty_archives_give_no_wrong_answer_across_generations() {
+    for seed in 0..12 {
+        let report = run_recovery(RecoveryScenario {
+            seed,
+            validators: 4,
+            uses_min_quorum: false,
+            has_archives: true,
+            has_changes: seed % 2 == 1,
+            behavior: None,
+            weaken: None,
+        });
+        assert!(
+            report.violations.is_empty() && report.archive_answer_count > 0,
+            "{report:?}"
+        );
+    }
 }

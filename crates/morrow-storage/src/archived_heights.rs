@@ -43,6 +43,7 @@ impl Store {
     /// Lowers `first_height`, below which retention would prune, to the first block that must stay.
     pub fn keep_unarchived_blocks(&self, first_height: u64) -> u64 {
         (self.list_unarchived_heights().first())
+            .filter(|_| self.options.archive.is_some())
             .map_or(first_height, |it| first_height.min(it.start))
     }
 
@@ -62,9 +63,7 @@ impl Store {
     }
 
     fn list_unarchived_heights(&self) -> Vec<Range<u64>> {
-        let Some(archive) = self.options.archive else {
-            return Vec::new();
-        };
+        let archive = self.options.archive.unwrap_or_default();
         let catalog = self.get_catalog();
         let min_height = archive.first_height.max(catalog.first_height);
         (catalog.held.iter().flat_map(|it| catalog.archived.gaps(it)))

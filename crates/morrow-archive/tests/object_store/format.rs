@@ -1,8 +1,10 @@
 //! Each object is an ordinary archive, of version 4.
 
 use std::io::Cursor;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use morrow_archive::MemoryStore;
 use morrow_client::ChainVerifier;
 use morrow_storage::{ArchiveReader, Lookup};
 use morrow_types::{Height, MAX_MEMO_BYTES};
@@ -71,4 +73,39 @@ fn any_changed_missing_or_added_byte_is_refused() {
         assert_eq!(count_blocks(&bytes[..index], 1), None, "length {index}");
     }
     assert_eq!(count_blocks(&[&bytes[..], &[0]].concat(), 1), None);
+}
+
+/// A Borsh map from names to objects.
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/store-v1.bin");
+
+#[test]
+fn store_of_version_1_is_read() {
+    let (store, bytes) = (
+        Arc::<MemoryStore>::default(),
+        std::fs::read(FIXTURE_PATH).unwrap(),
+    );
+    store.edit_objects(|objects| *objects = borsh::from_slice(&bytes).unwrap());
+    let (archive, publisher) = open_archive(&store, 1, SMALL_LAYOUT);
+    archive.load_coverage().unwrap();
+    let (receipts, end) = list_receipts(&archive, create_sender(0));
+    assert!(end.height == Height(32) && receipts.len() > 10);
+    assert!(!publisher.update_summary().unwrap());
+    for receipt in receipts {
+        receipt
+            .verify(&create_genesis().to_network(), &*create_verifier())
+            .unwrap();
+        let id = receipt.transfer.to_ref().get_id();
+        let lookup = archive.find_transfer(&create_sender(0), &id, |_| Lookup::Pending);
+        assert_eq!(lookup.unwrap(), Lookup::Found(receipt));
+    }
+}
+
+#[test]
+#[ignore = "writes into the source tree"]
+fn write_store_fixture() {
+    let store = Node::from_chain(&create_chain(1, 32)).store;
+    let file = std::fs::File::create_new(FIXTURE_PATH).expect("a fixture never changes");
+    store
+        .edit_objects(|objects| borsh::to_writer(file, objects))
+        .unwrap();
 }

@@ -61,3 +61,15 @@ fn archive_of_another_log_is_neither_served_nor_relied_on() {
         Err(StoreError::Forked(1))
     ));
 }
+
+#[test]
+fn isolated_blocks_cannot_grow_the_coverage_without_limit() {
+    let (chain, verifier) = (create_chain(1, 600), create_verifier());
+    let (archive, publisher) = open_archive(&Default::default(), 1, SMALL_LAYOUT);
+    archive.load_coverage().unwrap();
+    for height in (2..600).step_by(2) {
+        let chunks = iter_chunks(&chain, height..height + 1);
+        (publisher.import_blocks(height - 1..600, chunks, verifier.clone(), &[])).unwrap();
+    }
+    assert_eq!(archive.get_covered_heights().unwrap().len(), 256);
+}

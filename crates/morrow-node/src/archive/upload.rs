@@ -1,10 +1,11 @@
-//! The thread that uploads new blocks.
+//! One thread compresses new blocks, while another uploads the previous object.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use morrow_archive::{StoreError, Uploader};
+use crossbeam_channel::Sender;
+use morrow_archive::{EncodedObject, StoreError, Uploader};
 use morrow_storage::{ArchiveLink, Disk, FileDisk, Options, SpaceLevel, StorageError, open_reader};
 use morrow_types::Network;
 
@@ -23,20 +24,39 @@ impl OpenArchive {
     /// Without a publisher, the thread only follows the coverage.
     pub(crate) fn spawn_uploader(&self, supervisor: &Supervisor, reader: Reader) -> Result<()> {
         let (archive, blocks) = (self.archive.clone(), reader.blocks.clone());
-        let mut uploader = (self.publisher.clone()).map(|it| Uploader::new(it, blocks.clone()));
+        let (sender, objects) = crossbeam_channel::bounded(0);
+        if let Some(publisher) = &self.publisher {
+            let (uploader, reader, sender) = (
+                Uploader::new(publisher.clone(), blocks.clone()),
+                reader.clone(),
+                sender.clone(),
+            );
+            supervisor.spawn("archive-encode", ThreadClass::Background, move || {
+                encode_objects(uploader, &reader, &sender)
+            })?;
+        }
+        let (publisher, mut pending) = (self.publisher.clone(), None);
         let (mut updated_at, first_attempt) = (None::<Instant>, self.first_attempt.clone());
-        let mut run_step = move || {
+        let mut run_step = move || -> Result<(), StoreError> {
             if updated_at.is_none_or(|it| it.elapsed() >= COVERAGE_INTERVAL) {
                 let result = archive.update_archived_heights(&blocks);
                 first_attempt.set(()).ok();
                 result?;
                 updated_at = Some(Instant::now());
             }
-            uploader
-                .as_mut()
-                .map_or(Ok(false), |it| it.upload_object(false))
+            pending = pending
+                .take()
+                .or_else(|| objects.recv_timeout(UPLOAD_INTERVAL).ok());
+            if let Some((publisher, object)) = publisher.as_ref().zip(pending.as_ref()) {
+                publisher.publish_object(object)?;
+                blocks.set_archived_heights(archive.get_intact_heights()?);
+                pending = None;
+            }
+            Ok(())
         };
         supervisor.spawn("archive-upload", ThreadClass::Background, move || {
+            // Without a sender, the wait for an object would return at once.
+            let _sender = sender;
             let mut warned_at = None::<Instant>;
             loop {
                 let result = run_step();
@@ -45,16 +65,14 @@ impl OpenArchive {
                 (reader.metrics.archive_pending_blocks)
                     .set(unarchived.map(|it| (it.end - it.start) as i64).sum());
                 match result {
-                    Ok(has_uploaded) => {
+                    Ok(()) => {
                         if warned_at.take().is_some() {
                             tracing::info!("the archive is available again");
                         }
-                        std::thread::sleep(UPLOAD_INTERVAL * u32::from(!has_uploaded));
+
                         continue;
                     }
-                    Err(StoreError::Storage(StorageError::Damaged(height))) => {
-                        reader.report_damage(height)
-                    }
+
                     Err(error) if warned_at.is_none_or(|it| it.elapsed() >= WARNING_INTERVAL) => {
                         tracing::warn!(%error, "cannot use the archive; retention waits for it");
                         warned_at = Some(Instant::now());
@@ -91,9 +109,31 @@ impl OpenArchive {
             })
         };
         upload().context("the volume is full, and its oldest blocks cannot be uploaded")?;
-        let unarchived = blocks.list_unarchived_heights();
-        link.first_height = (unarchived.first())
-            .map_or(blocks.get_height().0.max(link.first_height), |it| it.start);
+        let mut unarchived = blocks.list_unarchived_heights().into_iter();
+        let next = unarchived.find(|it| it.end > link.first_height);
+        link.first_height =
+            (link.first_height).max(next.map_or(blocks.get_height().0, |it| it.start));
         Ok(link)
+    }
+}
+
+fn encode_objects(
+    mut uploader: Uploader,
+    reader: &Reader,
+    objects: &Sender<Arc<EncodedObject>>,
+) -> Result<()> {
+    loop {
+        match uploader.encode_object(false) {
+            Ok(Some(object)) => objects.send(object)?,
+            // The other thread reports these errors.
+            Ok(None) | Err(StoreError::NotLoaded | StoreError::Forked(_)) => {
+                std::thread::sleep(UPLOAD_INTERVAL)
+            }
+            Err(StoreError::Storage(StorageError::Damaged(height))) => reader.report_damage(height),
+            Err(error) => {
+                tracing::error!(%error, "cannot read the stored blocks for the archive");
+                std::thread::sleep(COVERAGE_INTERVAL);
+            }
+        }
     }
 }

@@ -16,6 +16,7 @@ use morrow_types::{
 use xxhash_rust::xxh3::Xxh3;
 
 use super::RecoveryScenario;
+use super::archives::ARCHIVE_INTERVAL_MS;
 use super::history::History;
 use super::process::Node;
 use super::setup::Setup;
@@ -52,7 +53,8 @@ pub(super) struct Cluster {
     in_flight: BTreeMap<(u64, u64), (usize, usize, Envelope)>,
     /// What hostile members have received, in any generation.
     recorded: Vec<Message>,
-    transfers: Vec<Transfer>,
+    pub transfers: Vec<Transfer>,
+    pub has_store_faults: bool,
 }
 
 /// Returns the height of the block that `message` holds or helps to certify.
@@ -81,6 +83,7 @@ impl Cluster {
                 genesis: genesis.clone(),
                 is_attacking: (honest_count..network.validator_count).contains(&member.as_usize()),
                 disk: MemoryDisk::new(),
+                store: Arc::default(),
                 backups: Vec::new(),
                 process: None,
             };
@@ -106,6 +109,7 @@ impl Cluster {
             in_flight: BTreeMap::new(),
             recorded: Vec::new(),
             transfers: Vec::new(),
+            has_store_faults: false,
         }
     }
 
@@ -200,6 +204,9 @@ impl Cluster {
             {
                 self.handle_input(index, input);
             }
+        }
+        if self.scenario.has_archives && self.time_ms.is_multiple_of(ARCHIVE_INTERVAL_MS) {
+            self.run_archives();
         }
         if self.time_ms.is_multiple_of(SUBMISSION_INTERVAL_MS) {
             self.submit_transfers();

@@ -1,14 +1,18 @@
 //! Records what honest members send and store, and checks the promises of a recovery against it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use morrow_core::{Event, MemberOutput, Output, elect_committee};
 use morrow_crypto::Digest;
-use morrow_storage::BlockReader;
+
 use morrow_types::{
-    CertifiedHeader, Generation, Height, LogVerifier, MemberId, Message, Network, Subject, View,
+    CertifiedHeader, Generation, Height, LogVerifier, MemberId, Message, Network, Subject,
+    TransferKey, View,
 };
 use serde::Serialize;
+
+use super::archives::Source;
 
 /// A promise of a recovery, named after its violation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -28,6 +32,8 @@ pub enum RecoveryCheck {
     ChosenLeader,
     /// A log has a transfer twice.
     DuplicateTransfer,
+    /// An archive gives a withdrawn receipt, a false expiry or a wrong count.
+    WrongArchiveAnswer,
     /// The honest operators approve no generation, or it makes no blocks.
     Stall,
 }
@@ -45,6 +51,9 @@ pub(super) struct History {
     pub violations: Vec<RecoveryViolation>,
     pub abandoned_block_count: u64,
     pub replaced_key_count: usize,
+    pub archive_answer_count: u64,
+    /// The blocks of all generations that have ordered each transfer.
+    ordering_blocks: BTreeMap<TransferKey, BTreeSet<(usize, Height)>>,
     network: Network,
     /// By generation and height.
     blocks: BTreeMap<(usize, Height), CertifiedHeader>,
@@ -62,6 +71,8 @@ impl History {
             violations: Vec::new(),
             abandoned_block_count: 0,
             replaced_key_count: 0,
+            archive_answer_count: 0,
+            ordering_blocks: BTreeMap::new(),
             network: *network,
             blocks: BTreeMap::new(),
             stored_voters: BTreeMap::new(),
@@ -74,6 +85,36 @@ impl History {
         if self.violations.iter().all(|it| it.check != check) {
             self.violations.push(RecoveryViolation { check, message });
         }
+    }
+
+    /// Returns the block with the transfer of `key`, in the log that `verifier` accepts.
+    pub fn find_ordering_block(
+        &self,
+        key: TransferKey,
+        verifier: &LogVerifier,
+    ) -> Option<CertifiedHeader> {
+        let mut blocks = self
+            .ordering_blocks
+            .get(&key)?
+            .iter()
+            .map(|it| self.blocks[it]);
+        blocks.find(|it| verifier.verify_certified(it).is_ok())
+    }
+
+    pub fn count_transfers(&self, heights: Range<Height>, verifier: &LogVerifier) -> u64 {
+        let find_header = |height| {
+            let mut blocks = (0..=super::DISASTER_COUNT)
+                .filter_map(|generation| self.blocks.get(&(generation, height)));
+            Some(
+                blocks
+                    .find(|it| verifier.verify_certified(it).is_ok())?
+                    .header,
+            )
+        };
+        (find_header(heights.start).zip(find_header(heights.end.minus(1))))
+            .map_or(0, |(first, last)| {
+                last.get_next_sequence() - first.first_sequence
+            })
     }
 
     pub fn observe_loss(&mut self, member: MemberId, generation: usize) {
@@ -90,6 +131,13 @@ impl History {
             }
             Output::Durable { block, .. } => {
                 let height = block.certified.header.height;
+                for transfer in block.body.iter() {
+                    (self
+                        .ordering_blocks
+                        .entry(transfer.compute_key())
+                        .or_default())
+                    .insert((generation, height));
+                }
                 if *self
                     .blocks
                     .entry((generation, height))
@@ -178,13 +226,13 @@ impl History {
         &mut self,
         generation: usize,
         document: &Generation,
-        reader: &BlockReader,
+        source: &Source,
         verifier: &LogVerifier,
     ) {
         let change = &document.configuration.change;
         let (mut previous, mut keys) = (self.network.id, BTreeSet::new());
-        for height in (1..=reader.get_height().0).map(Height) {
-            let chunk = reader.read_chunk(height, 0).ok().flatten().filter(|it| {
+        for height in (1..=source.blocks.get_height().0).map(Height) {
+            let chunk = source.iter_chunks(height).next().filter(|it| {
                 it.certified.header.previous == previous
                     && verifier.verify_certified(&it.certified).is_ok()
             });

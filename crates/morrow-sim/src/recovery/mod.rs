@@ -6,9 +6,11 @@
 //!
 //! - `plan` draws the disaster and the hostile members' strategy from the seed.
 //! - `changes` replaces members and keys before a disaster.
+//! - `archives` gives each member retention and a faulty object store.
 //! - `cluster` runs the validators, and `history` checks everything that they send and store.
 //! - `operators` follows `docs/recovery.md`.
 
+mod archives;
 mod changes;
 mod cluster;
 mod history;
@@ -39,6 +41,8 @@ pub struct RecoveryScenario {
     pub validators: usize,
     /// Whether a change of members, keys or parameters is submitted before each disaster.
     pub has_changes: bool,
+    /// Whether the members prune their blocks, and upload them to stores that fail and lose objects.
+    pub has_archives: bool,
     /// What the hostile members' validators do, except while they cooperate in a recovery.
     pub behavior: Option<Behavior>,
     /// The rule that the run replaces with a naive one.
@@ -62,13 +66,16 @@ pub struct RecoveryReport {
     pub replaced_key_count: usize,
     /// The actions of `behavior`.
     pub hostile_action_count: u64,
+    /// The receipts and expiries that archives have given.
+    pub archive_answer_count: u64,
     /// The operators' steps that a power cut has interrupted.
     pub interrupted_step_count: u64,
     pub violations: Vec<RecoveryViolation>,
 }
 
 /// Runs `scenario` until its last disaster is repaired, or until a check fails.
-pub fn run_recovery(scenario: RecoveryScenario) -> RecoveryReport {
+pub fn run_recovery(mut scenario: RecoveryScenario) -> RecoveryReport {
+    scenario.has_archives |= scenario.weaken == Some(RecoveryWeakening::SharedArchivePrefix);
     let (mut cluster, mut disasters) = (Cluster::new(scenario), Vec::new());
     cluster.start_all();
     while disasters.len() < DISASTER_COUNT && cluster.history.violations.is_empty() {
@@ -85,6 +92,7 @@ pub fn run_recovery(scenario: RecoveryScenario) -> RecoveryReport {
         disasters,
         generation_count: cluster.nodes[0].genesis.generations.len(),
         replaced_key_count: cluster.history.replaced_key_count,
+        archive_answer_count: cluster.history.archive_answer_count,
         hostile_action_count: cluster.setup.count_hostile_actions(),
         abandoned_block_count: cluster.history.abandoned_block_count,
         interrupted_step_count: cluster.interrupted_step_count,

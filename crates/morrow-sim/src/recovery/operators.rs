@@ -77,10 +77,13 @@ impl Cluster {
             self.released_height = None;
             self.start_all();
         }
+        if self.scenario.has_archives {
+            self.repair_archives();
+        }
         for index in self.honest_members.clone() {
-            let reader = self.open_reader(index);
+            let source = self.open_source(index);
             self.history
-                .check_log(number, &document, &reader, &verifier);
+                .check_log(number, &document, &source, &verifier);
         }
     }
 
@@ -255,6 +258,7 @@ impl Cluster {
                 };
                 let consent = Consent {
                     share_configuration,
+                    retention_ms: self.scenario.has_archives.then_some(1),
                     abandoned_height: Some(report.voted_height)
                         .filter(|it| abandons_votes && *it > generation.get_kept_height()),
                     ..Consent::default()

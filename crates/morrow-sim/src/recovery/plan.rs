@@ -8,6 +8,9 @@ use strum::VariantArray;
 use super::cluster::Cluster;
 use super::{ChangeKind, RecoveryScenario, RecoveryWeakening};
 
+/// More than the duplicate window of a run with archives.
+const PRUNING_TIME_MS: u64 = 60_000;
+
 /// What a disaster does to an honest member's data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, VariantArray)]
 #[serde(rename_all = "kebab-case")]
@@ -75,6 +78,10 @@ impl Cluster {
     /// Takes backups of the running network, cuts its power, and damages the disks. The validators
     /// may then run for a while, until the operators notice.
     pub(super) fn cause_disaster(&mut self, disaster: &Disaster) {
+        if self.scenario.has_archives {
+            self.has_store_faults = true;
+            self.run_up_to(PRUNING_TIME_MS);
+        }
         let mut honest = Vec::from_iter(0..self.nodes.len());
         honest.retain(|index| !self.hostile_members.contains(index));
         for &index in &honest {
@@ -83,6 +90,9 @@ impl Cluster {
             node.backups.push(node.disk.take_snapshot());
         }
         self.run_for(2000);
+        if self.scenario.has_archives {
+            self.run_up_to(PRUNING_TIME_MS);
+        }
         if let Some(kind) = disaster.change {
             self.start_change(kind);
         }

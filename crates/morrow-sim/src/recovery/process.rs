@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use morrow_archive::MemoryStore;
 use morrow_core::{BoundaryRules, EpochManager, Input, ManagerSetup, MemberInput, Now, PeerTable};
 use morrow_recovery::enter_generation;
 use morrow_storage::{BlockReader, MemoryDisk, Opened, Options};
 use morrow_types::{BlockBody, Configuration, DurableBlock, Genesis, Height, LogRecord, MemberId};
 
+use super::archives::{Archiver, create_storage_options};
 use super::setup::Setup;
 use super::weakening::{RecoveryWeakening, create_verifier};
 use crate::ceremonies::MemberKeyring;
@@ -18,6 +20,7 @@ pub(super) struct Node {
     /// Whether its next process runs the behavior of the scenario.
     pub is_attacking: bool,
     pub disk: MemoryDisk,
+    pub store: Arc<MemoryStore>,
     pub backups: Vec<MemoryDisk>,
     pub process: Option<Process>,
 }
@@ -25,6 +28,7 @@ pub(super) struct Node {
 pub(super) struct Process {
     pub machine: EpochManager,
     pub storage: Opened,
+    pub archiver: Option<Archiver>,
     pub peers: Option<Arc<PeerTable>>,
     /// The records written to the vote log and to the data log.
     pub written_counts: [u64; 2],
@@ -53,9 +57,13 @@ impl Node {
         let verifier = create_verifier(&self.genesis, weakening);
         enter_generation(self.disk.clone(), &self.genesis, &verifier, address)
             .expect("the disk has no fault");
-        let mut storage =
-            morrow_storage::open(self.disk.clone(), &network, address, Options::default())
-                .expect("the disk has no fault");
+        let options = if setup.has_archives {
+            create_storage_options()
+        } else {
+            Options::default()
+        };
+        let mut storage = morrow_storage::open(self.disk.clone(), &network, address, options)
+            .expect("the disk has no fault");
         let mut restored = std::mem::take(&mut storage.restored);
         for record in &mut restored.log {
             if let (LogRecord::GenerationEnd(end), Some(RecoveryWeakening::FollowAfterPrepare)) =
@@ -76,17 +84,34 @@ impl Node {
         let known_seed = (generation.as_ref().and_then(|it| it.kept.as_ref()))
             .filter(|_| weakening == Some(RecoveryWeakening::KnownFirstSeed))
             .map(|kept| kept.certified.certificate);
+        let (verifier, key) = (
+            Arc::new(verifier),
+            setup.keys.identities[self.member.as_usize()].clone(),
+        );
+        let genesis = match weakening {
+            Some(RecoveryWeakening::SharedArchivePrefix) => &setup.create_genesis(),
+            _ => &self.genesis,
+        };
+        let archiver = (setup.has_archives).then(|| {
+            Archiver::new(
+                self.store.clone(),
+                genesis,
+                key,
+                storage.reader.clone(),
+                verifier.clone(),
+            )
+        });
         let setup = ManagerSetup {
             network,
             genesis: Arc::new(Configuration::from_genesis(&self.genesis)),
-            log_verifier: Arc::new(verifier),
+            log_verifier: verifier,
             generation,
             member: self.member,
             seed,
             recover: false,
             min_epoch: 0,
             protocol: Default::default(),
-            retention_ms: None,
+            retention_ms: options.retention_ms,
             keyring: Arc::new(MemberKeyring {
                 ceremonies: setup.ceremonies.clone(),
                 member: self.member,
@@ -103,6 +128,7 @@ impl Node {
             machine: EpochManager::new(setup, restored, now),
             storage,
             peers: None,
+            archiver,
             written_counts: [0; 2],
             synced_counts: [0; 2],
         });

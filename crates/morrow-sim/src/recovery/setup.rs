@@ -13,6 +13,7 @@ use crate::random::derive_seed;
 use crate::scenario::ScheduledChange;
 
 pub(super) struct Setup {
+    pub has_archives: bool,
     pub keys: Keys,
     pub ceremonies: Ceremonies,
     adversary: Option<Adversary>,
@@ -41,8 +42,12 @@ impl Setup {
         scenario.protocol.block_interval_ms = 200;
         scenario.protocol.delay_bound_ms = 50;
         scenario.protocol.uses_min_quorum = recovery.uses_min_quorum;
+        if recovery.has_archives {
+            scenario.protocol.transfer_lifetime_ms = 10_000;
+        }
         let keys = Keys::new(&scenario);
         Self {
+            has_archives: recovery.has_archives,
             ceremonies: Ceremonies::new(&keys),
             adversary: Adversary::new(&scenario, &keys),
             keys,

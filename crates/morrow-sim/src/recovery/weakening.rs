@@ -29,12 +29,15 @@ pub enum RecoveryWeakening {
     ResetBlockTime,
     /// The kept block's certificate, which the proposer knows, elects the first leader.
     KnownFirstSeed,
+    /// An archive keeps the blocks of all generations under one prefix.
+    SharedArchivePrefix,
 }
 
 impl RecoveryWeakening {
     /// Returns the check that fails for some seeds.
     pub fn get_expected_check(self) -> RecoveryCheck {
         match self {
+            Self::SharedArchivePrefix => RecoveryCheck::WrongArchiveAnswer,
             Self::ResumeCopies => RecoveryCheck::Fork,
             Self::AnyGeneration => RecoveryCheck::AbandonedBlockVerifies,
             Self::IgnoreStoredVotes => RecoveryCheck::LostBlock,

@@ -203,7 +203,8 @@ impl Chain {
         let proposal = Proposal {
             timestamp_ms: self.now_ms,
             witnessed_ms: self.now_ms,
-            ..Proposal::clone(&create_finality(ProposalVersion::CURRENT, 1).proposal)
+            // A later version adds clock words, which the blocks of the fixtures lack.
+            ..Proposal::clone(&create_finality(ProposalVersion::V4, 1).proposal)
         };
         (self.clock).advance(&self.network, self.now_ms - elapsed_ms, &proposal, |_| 0);
         // The fixtures of every release hold this chain.

@@ -34,12 +34,17 @@ impl TestNetwork {
     }
 }
 
+fn create_archiving_network() -> TestNetwork {
+    let mut network = TestNetwork::reserve();
+    network.read_output(&format!("init --directory . --base-port {} --block-interval-ms 50 --transfer-lifetime-ms 10000 --archive-url {}", network.base_port, network.get_store_url()));
+    network.start_with_retention();
+    network
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pruned_history_survives_lost_objects_a_wipe_and_a_generation() {
-    let mut network = TestNetwork::reserve();
+    let mut network = create_archiving_network();
     let store_url = network.get_store_url();
-    network.read_output(&format!("init --directory . --base-port {} --block-interval-ms 50 --transfer-lifetime-ms 10000 --archive-url {store_url}", network.base_port));
-    network.start_with_retention();
     let receipt = network.submit_transfers(1_500, 1_000).await.remove(700);
     let (sender, id) = (
         receipt.transfer.to_ref().get_sender(),
@@ -170,4 +175,34 @@ fn malformed_archive_url_is_refused() {
             "expected s3://",
         );
     }
+}
+
+#[test]
+fn joiner_fills_its_archive_and_a_full_volume_uploads_before_it_prunes() {
+    let mut network = create_archiving_network();
+    network.run_script("mv store/validator-3 unmounted");
+    let blocks = network.read_blocks(0, 20);
+    (0..3).for_each(|index| network.wait_until_pruned(index, 20));
+
+    network.stop_validator(3, Signal::TERM);
+    network.edit_config(3, |config| config.limits.disk_stop_mib = Some(u32::MAX));
+    let start = || network.create_validator_command(3).output().unwrap();
+    assert_failure(&start(), 1, "cannot be uploaded");
+    network.run_script("mv unmounted store/validator-3");
+    assert_failure(&start(), 1, "limits.disk_stop_mib");
+    let export = "archive export --data-directory validator-3/data --genesis genesis.json --from-height 1 --output first.archive";
+    assert_failure(&network.run_client(export), 1, "not height 1");
+    network.edit_config(3, |config| config.limits.disk_stop_mib = None);
+    network.start_validators(3..4);
+    assert!(network.read_blocks(3, 20) == blocks);
+
+    network.read_output("reconfigure rehearse --directory . --add 1 --timeout 90");
+    network.edit_config(4, |config| config.retention_hours = Some(0.001));
+    network.start_validators(4..5);
+    network.wait_for_log(4, "filled all or part of a gap");
+    let status = format!("status {}", network.get_node_flag(4));
+    wait_until("the archive begins at height 1", || {
+        network.run_json(&status)[0]["first_height"] == 1
+    });
+    assert!(network.read_blocks(4, 20) == blocks);
 }

@@ -204,8 +204,13 @@ impl Rehearsal {
         for (&id, host) in self.joiner_ids.iter().zip(hosts) {
             let base_port = (config.peer.listen.port().checked_sub(3 * self.next_ids[0]))
                 .context("peer.listen does not follow the ports of `init`")?;
-            let (node, address) =
-                write_development_joiner(&self.directory, base_port, MemberId(id), host)?;
+            let (node, address) = write_development_joiner(
+                &self.directory,
+                base_port,
+                MemberId(id),
+                host,
+                config.archive.as_ref(),
+            )?;
             nodes.nodes.retain(|other| other.index != node.index);
             nodes.nodes.push(node);
             addresses.push(address);

@@ -27,6 +27,9 @@ pub struct Arguments {
     /// Submit a change of members, keys or parameters before each disaster
     #[arg(long)]
     changes: bool,
+    /// Prune blocks, and upload them to object stores that fail and lose objects
+    #[arg(long)]
+    archives: bool,
     /// What the hostile validators do between recoveries; see `morrow sim list`
     #[arg(long, value_name = "NAME")]
     behavior: Option<Behavior>,
@@ -41,6 +44,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             uses_min_quorum: arguments.min_quorum,
             seed: arguments.seed.wrapping_add(offset),
             validators: arguments.validators.into(),
+            has_archives: arguments.archives,
             has_changes: arguments.changes,
             behavior: arguments.behavior,
             weaken: arguments.weaken,
