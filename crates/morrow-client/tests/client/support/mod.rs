@@ -99,7 +99,10 @@ impl TestLog {
     }
 
     pub fn certify_handover(&mut self, mut configuration: Configuration) {
-        if !configuration.change.has_fresh_key() {
+        // A sharing of the current key stays, because its threshold is the epoch's quorum.
+        if !configuration.change.has_fresh_key()
+            && configuration.threshold.get_group_key() != self.dealing.public.get_group_key()
+        {
             configuration.threshold = self.dealing.public.clone();
         }
         self.epoch = configuration.change.epoch;
