@@ -12,7 +12,7 @@ cd "$work_directory"
 # Usage: start_process EXPECTED_OUTPUT COMMAND [FLAG...]
 start_process() {
     : >"$2.log"
-    "$MORROW_BINARY" "${@:2}" --directory network >"$2.log" 2>&1 &
+    ${CORES:+taskset -c "$CORES"} "$MORROW_BINARY" "${@:2}" --directory network >"$2.log" 2>&1 &
     local deadline=$((SECONDS + 120))
     until grep -q "$1" "$2.log"; do
         if ! kill -0 $! || ((SECONDS > deadline)); then
@@ -27,7 +27,7 @@ start_network() { start_process 'is ready' devnet --base-port "$base_port" "$@";
 
 start_gateway() {
     (umask 077 && od -An -N32 -tx1 /dev/urandom | tr -d ' \n' >token)
-    "$MORROW_BINARY" keygen --output bank.key >/dev/null
+    "$MORROW_BINARY" keygen --output bank.key ${KEYGEN_FLAG:+"$KEYGEN_FLAG"} >/dev/null
     start_process 'is listening' gateway --key bank.key --token-file token \
         --listen "${GATEWAY_URL#http://}" "$@"
 }

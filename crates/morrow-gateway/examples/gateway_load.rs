@@ -231,6 +231,10 @@ async fn main() -> Result<()> {
     let get_interval = |answer: &Answer| answer.offset.as_secs() / REPORT_INTERVAL_SECONDS;
     let intervals = answers.chunk_by(|left, right| get_interval(left) == get_interval(right));
     println!("{}", summarize_answers(&answers));
-    println!("{}", Value::from_iter(intervals.map(summarize_answers)));
+    let percentiles = intervals.map(|it| summarize_answers(it)["latency_ms"]["p99"].take());
+    println!(
+        "p99 of each {REPORT_INTERVAL_SECONDS} s: {}",
+        Value::from_iter(percentiles)
+    );
     Ok(())
 }
