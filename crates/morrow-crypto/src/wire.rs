@@ -15,7 +15,7 @@ macro_rules! define_bytes {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.pad(&hex::encode(self.0))
+                formatter.pad(const_hex::Buffer::<$length>::new().format(&self.0))
             }
         }
 
@@ -47,7 +47,7 @@ macro_rules! define_bytes {
 
         impl Serialize for $name {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
+                serializer.serialize_str(const_hex::Buffer::<$length>::new().format(&self.0))
             }
         }
 

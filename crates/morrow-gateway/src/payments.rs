@@ -14,7 +14,7 @@ use morrow_payments::{Order, Origin, PaymentStatus, Reference, ReferenceState, S
 use morrow_types::Receipt;
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinError, spawn_blocking};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::bodies::attach_guard;
@@ -25,6 +25,8 @@ use crate::{Gateway, Server};
 /// Holds the longest memo with every byte escaped.
 const MAX_PAYMENT_BYTES: usize = 32 * 1024;
 const MAX_BATCH_BYTES: usize = 16 * 1024 * 1024;
+const MAX_INLINE_BYTES: usize = 64 * 1024;
+const MAX_INLINE_RESULTS: usize = 256;
 const MAX_CONCURRENT_FETCHES: usize = 64;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets the payer's own timeout come first, because it names the cause for each reference.
@@ -85,10 +87,10 @@ pub async fn post_batch(State(server): State<Server>, body: Body) -> Result<Resp
     let gateway = server.get_gateway();
     gateway.check_load()?;
     let (body, body_permit) = gateway.capacity.read_body(body, MAX_BATCH_BYTES).await?;
-    let parser = spawn_blocking(move || parse_batch(&body));
+    let parser = run_computation(body.len() > MAX_INLINE_BYTES, move || parse_batch(&body));
     let orders: Arc<[Order]> = parser.await.context("cannot parse the batch")??.into();
     let (results, permit) = pay_orders(server, orders.clone(), body_permit).await?;
-    let encoder = spawn_blocking(move || {
+    let encoder = run_computation(orders.len() > MAX_INLINE_RESULTS, move || {
         let entries = orders
             .iter()
             .zip(&results)
@@ -230,6 +232,17 @@ async fn fetch_receipt(
         .context("the reference is paid, but its receipt has not arrived")
         .flatten())
     .map_err(|error| ErrorCode::ReceiptUnavailable.with_message(error))
+}
+
+/// A block completes all of its requests at once, and a thread for each would cost more than a small one.
+async fn run_computation<T: Send + 'static>(
+    is_large: bool,
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, JoinError> {
+    match is_large {
+        true => spawn_blocking(compute).await,
+        false => Ok(compute()),
+    }
 }
 
 fn create_response(

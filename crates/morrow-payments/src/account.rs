@@ -3,12 +3,12 @@
 //! All spellings of a reference share their first id, as in every release. The signature's nonce
 //! depends on the exact spelling, so the log tells the key's holder which spelling a transfer paid.
 
-use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
+use foldhash::{HashMap, HashSet};
 use morrow_client::VerifiedBlock;
 use morrow_crypto::{Digest, LabeledSigner, PublicKey};
 use morrow_types::{Network, Receipt, Transfer, TransferRef};
@@ -122,7 +122,9 @@ impl Account {
         let transfers = block
             .iter()
             .filter(|(_, it)| self.schedule.is_derived(&it.get_id()));
-        let candidates = HashMap::<_, _>::from_iter(transfers.map(|(_, it)| (it.get_sender(), it)));
+        let candidates = std::collections::HashMap::<_, _>::from_iter(
+            transfers.map(|(_, it)| (it.get_sender(), it)),
+        );
         let own = candidates
             .into_par_iter()
             .filter(|(_, transfer)| self.has_signed(*transfer));
@@ -131,18 +133,39 @@ impl Account {
     }
 
     /// Signs each of `attempts`, which has the index of its order.
-    pub fn sign_orders(
-        &self,
-        orders: &[Order],
+    pub async fn sign_orders(
+        self: Arc<Self>,
+        orders: Arc<[Order]>,
         attempts: Vec<(usize, Attempt)>,
     ) -> Result<Vec<(usize, Transfer)>> {
-        let sign =
-            |(index, attempt): (usize, _)| Ok((index, self.sign_order(&orders[index], attempt)?));
-        let transfers = attempts.into_par_iter().map(sign);
+        let (account, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
+        let min_count = if self.is_external() {
+            1
+        } else {
+            MIN_SIGNATURES_PER_THREAD
+        };
+        let sign_all = move || {
+            let sign = |(index, attempt): (usize, _)| {
+                Ok((index, account.sign_order(&orders[index], attempt)?))
+            };
+            if !sender.is_closed() {
+                drop(
+                    sender.send(
+                        attempts
+                            .into_par_iter()
+                            .with_min_len(min_count)
+                            .map(sign)
+                            .collect(),
+                    ),
+                );
+            }
+        };
+        // With a thread for each call, an overload would starve the threads that deliver receipts.
         match &self.signer {
-            Signer::External(signer) => signer.get_thread_pool().install(|| transfers.collect()),
-            _ => transfers.with_min_len(MIN_SIGNATURES_PER_THREAD).collect(),
+            Signer::External(signer) => signer.get_thread_pool().spawn(sign_all),
+            _ => rayon::spawn(sign_all),
         }
+        receiver.await?
     }
 
     /// Signing is deterministic, so an attempt that is sent again has the same bytes.

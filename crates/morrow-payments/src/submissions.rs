@@ -4,10 +4,10 @@
 //! outage each added one, their number would grow with the square of the outage's length, and
 //! answering them all could make the next retries time out too.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use foldhash::HashMap;
 use morrow_client::{Client, Outcome};
 use morrow_types::Transfer;
 

@@ -1,7 +1,8 @@
 //! The transfers that may have been sent, and have no result. All of them are in memory.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
+use foldhash::HashMap;
 use morrow_types::TransferId;
 
 use super::{Entry, IndexKey};

@@ -1,9 +1,10 @@
 //! What the network has shown. A change is true in every version of the state, so it can be applied again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
+use foldhash::HashMap;
 use morrow_types::{Height, LogHeader, LogVerifier, Receipt, TransferId};
 
 use super::summary::STORES_RECEIPTS;

@@ -98,7 +98,7 @@ impl PaymentRun<'_> {
             .map(|index| (index, self.attempts[&index]))
             .collect();
         let (orders, account) = (self.orders.clone(), self.log.state_file.account.clone());
-        tokio::task::spawn_blocking(move || account.sign_orders(&orders, attempts)).await?
+        account.sign_orders(orders, attempts).await
     }
 
     async fn start_submissions(

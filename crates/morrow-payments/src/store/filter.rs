@@ -11,20 +11,32 @@ const MIXING_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 pub fn build_filter(keys: impl ExactSizeIterator<Item = IndexKey>) -> Vec<u8> {
     let mut filter = vec![0; (keys.len() / KEYS_PER_BLOCK + 1) * BLOCK_BYTES];
     for key in keys {
-        for bit in iter_bits(filter.len(), key) {
-            filter[bit / 8] |= 1 << (bit % 8);
+        let blocks = filter.as_chunks_mut::<BLOCK_BYTES>().0;
+        let words = blocks[select_block(blocks.len(), key)].as_chunks_mut().0;
+        for (word, bit) in words.iter_mut().zip(select_bits(key)) {
+            *word = (u32::from_le_bytes(*word) | bit).to_le_bytes();
         }
     }
     filter
 }
 
+/// It has no branch on a bit, so that the cache misses of several filters overlap.
 pub fn may_contain_key(filter: &[u8], key: IndexKey) -> bool {
-    iter_bits(filter.len(), key)
-        .all(|bit| (filter.get(bit / 8)).is_none_or(|byte| byte & (1 << (bit % 8)) != 0))
+    let blocks = filter.as_chunks::<BLOCK_BYTES>().0;
+    blocks
+        .get(select_block(blocks.len(), key))
+        .is_none_or(|block| {
+            let words = block.as_chunks().0.iter().zip(select_bits(key));
+            words.fold(0, |missing, (word, bit)| {
+                missing | bit & !u32::from_le_bytes(*word)
+            }) == 0
+        })
 }
 
-fn iter_bits(filter_bytes: usize, IndexKey(key): IndexKey) -> impl Iterator<Item = usize> {
-    let block_count = (filter_bytes / BLOCK_BYTES) as u64;
-    let block = (((key.wrapping_mul(MIXING_FACTOR) >> 32) * block_count) >> 32) as usize;
-    (0..8).map(move |word| (8 * block + word) * 32 + (key >> (5 * word)) as usize % 32)
+fn select_block(block_count: usize, IndexKey(key): IndexKey) -> usize {
+    (((key.wrapping_mul(MIXING_FACTOR) >> 32) * block_count as u64) >> 32) as usize
+}
+
+fn select_bits(IndexKey(key): IndexKey) -> [u32; 8] {
+    std::array::from_fn(|word| 1 << ((key >> (5 * word)) % 32))
 }
