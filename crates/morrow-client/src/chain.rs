@@ -7,7 +7,7 @@ use morrow_crypto::{Digest, PublicKey};
 use morrow_types::{
     BlockBody, BlockChunk, CertifiedHeader, DurableBlock, HeaderVerifier, Height, LogHeader,
     MerkleTree, Network, ProofError, Receipt, TransferList, TransferRef, hash_lane_indexes,
-    hash_leaf,
+    hash_leaves,
 };
 use rayon::prelude::*;
 
@@ -70,9 +70,7 @@ impl VerifiedBlock {
     pub fn select_receipts(&self, predicate: impl Fn(u64, TransferRef) -> bool) -> Vec<Receipt> {
         let first_sequence = self.certified.header.first_sequence;
         let transfers = || self.chunks.iter().flat_map(TransferList::iter);
-        let tree = LazyCell::new(|| {
-            MerkleTree::new(transfers().map(|it| hash_leaf(it.as_bytes())).collect())
-        });
+        let tree = LazyCell::new(|| MerkleTree::new(hash_leaves(transfers())));
         (transfers().zip(0..))
             .filter(|&(transfer, position)| {
                 predicate(first_sequence + u64::from(position), transfer)
@@ -236,11 +234,8 @@ fn check_lane_indexes(header: &LogHeader, lane_indexes: &[u64]) -> Result<(), Ch
 /// Hashing is most of the cost of following, so a large block uses rayon's threads.
 fn compute_root(chunks: &[TransferList]) -> Digest {
     let transfers: Vec<_> = chunks.iter().flat_map(TransferList::iter).collect();
-    let subtree_roots = transfers.par_chunks(SUBTREE_LEAF_COUNT).map(|transfers| {
-        let leaves = transfers
-            .iter()
-            .map(|transfer| hash_leaf(transfer.as_bytes()));
-        MerkleTree::new(leaves.collect()).get_root()
-    });
+    let subtree_roots = transfers
+        .par_chunks(SUBTREE_LEAF_COUNT)
+        .map(|transfers| MerkleTree::new(hash_leaves(transfers.iter().copied())).get_root());
     MerkleTree::new(subtree_roots.collect()).get_root()
 }

@@ -26,6 +26,10 @@ mod lagrange;
 mod polynomial;
 mod proof;
 mod round;
+#[cfg(target_arch = "x86_64")]
+mod sha256_lanes;
+#[cfg(target_arch = "x86_64")]
+mod sha2_constants;
 mod signer;
 #[cfg(feature = "simulation")]
 mod simulation;
@@ -44,7 +48,7 @@ pub use dealer::{Dealing, deal_keys};
 pub use ed25519::{
     LabeledSigner, SignedMessage, SigningKey, verify_signature, verify_signature_batch,
 };
-pub use hash::hash_parts;
+pub use hash::{hash_each, hash_parts};
 pub use job::{RejectReason, Rejected, ShareJob, ShareOutcome, ShareWork, VerifiedShare};
 pub use key_set::KeySet;
 pub use keys::{KeyError, MAX_VALIDATOR_COUNT, SecretShare};

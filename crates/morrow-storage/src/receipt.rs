@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{MerkleTree, Receipt, TransferList, hash_leaf};
+use morrow_types::{MerkleTree, Receipt, TransferList, hash_leaves};
 
 use crate::error::Result;
 use crate::layout::{GROUP_TRANSFERS, PAGE_TRANSFERS, PageSummary};
@@ -54,7 +54,7 @@ fn read_group(store: &Store, summary: &PageSummary, group_index: usize) -> Resul
     let page = store.read_tree_page(summary)?;
     let transfers =
         store.read_transfers(summary.tree_page, &page.list_group_extents(group_index))?;
-    let tree = MerkleTree::new(transfers.iter().map(|t| hash_leaf(t.as_bytes())).collect());
+    let tree = MerkleTree::new(hash_leaves(transfers.iter()));
     let is_group_valid = page.group_roots.get(group_index) == Some(&tree.get_root());
     let page_tree = MerkleTree::new(page.group_roots);
     if !is_group_valid || page_tree.get_root() != summary.root {

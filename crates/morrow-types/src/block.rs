@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BatchId, Certificate, CertifiedHeader, LogHeader, MerkleTree, ProofError, Proposal, Receipt,
-    TransferKey, TransferList, TransferRef, hash_leaf,
+    TransferKey, TransferList, TransferRef, hash_leaves,
 };
 
 /// The limit on the transfer bytes of one [`BlockChunk`].
@@ -43,12 +43,8 @@ impl BlockBody {
         let (mut parts, mut keys, mut leaves) = (Vec::new(), Vec::new(), Vec::new());
         for transfers in chunks.into_iter().filter(|chunk| !chunk.is_empty()) {
             let first_position = keys.len() as u32;
-            keys.extend(transfers.iter().map(TransferRef::compute_key));
-            leaves.extend(
-                transfers
-                    .iter()
-                    .map(|transfer| hash_leaf(transfer.as_bytes())),
-            );
+            keys.extend(TransferKey::from_transfers(&transfers));
+            leaves.extend(hash_leaves(transfers.iter()));
             parts.push(BlockPart {
                 batch: None,
                 range: 0..transfers.len(),

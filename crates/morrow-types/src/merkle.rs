@@ -5,16 +5,24 @@
 
 use std::sync::Arc;
 
-use morrow_crypto::{Digest, hash_parts};
+use morrow_crypto::{Digest, hash_each, hash_parts};
+
+const LEAF_PREFIX: &[u8] = &[0];
+const NODE_PREFIX: &[u8] = &[1];
+
+/// Returns [`hash_leaf`] of each transfer.
+pub fn hash_leaves<'a>(transfers: impl Iterator<Item = crate::TransferRef<'a>>) -> Vec<Digest> {
+    hash_each(transfers.map(|transfer| [LEAF_PREFIX, transfer.as_bytes()]))
+}
 
 /// Hashes one leaf.
 pub fn hash_leaf(bytes: &[u8]) -> Digest {
-    hash_parts(&[&[0], bytes])
+    hash_parts(&[LEAF_PREFIX, bytes])
 }
 
 /// Hashes an inner node.
 pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    hash_parts(&[&[1], &left.0, &right.0])
+    hash_parts(&[NODE_PREFIX, &left.0, &right.0])
 }
 
 /// All levels of a tree, from the leaf hashes to the root. Cloning shares them.
@@ -28,11 +36,15 @@ impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parents = level.chunks(2).map(|pair| match pair {
-                [left, right] => hash_node(left, right),
-                _ => pair[0],
-            });
-            levels.push(parents.collect());
+            let (pairs, unpaired) = level.as_chunks();
+            let mut parents = hash_each(
+                pairs
+                    .iter()
+                    .map(|[left, right]| [NODE_PREFIX, &left.0, &right.0]),
+            );
+            parents.reserve_exact(unpaired.len());
+            parents.extend(unpaired);
+            levels.push(parents);
         }
         Self {
             levels: levels.into(),

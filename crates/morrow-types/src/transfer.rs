@@ -10,7 +10,8 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use morrow_crypto::{
-    PublicKey, Signature, SignedMessage, SigningKey, hash_parts, verify_signature,
+    Digest, PublicKey, Signature, SignedMessage, SigningKey, hash_each, hash_parts,
+    verify_signature,
 };
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -149,7 +150,16 @@ pub struct TransferKey {
 impl TransferKey {
     /// Computes the key of `(sender, id)`.
     pub fn new(sender: &PublicKey, id: &TransferId) -> Self {
-        let digest = hash_parts(&[id.as_bytes(), &sender.0]);
+        Self::from_digest(id, hash_parts(&[id.as_bytes(), &sender.0]))
+    }
+
+    /// Computes the key of each transfer.
+    pub fn from_transfers(transfers: &crate::TransferList) -> impl Iterator<Item = Self> {
+        let digests = hash_each(transfers.iter().map(|it| [&it.0[..RECEIVER_OFFSET]]));
+        (transfers.iter().zip(digests)).map(|(it, digest)| Self::from_digest(&it.get_id(), digest))
+    }
+
+    fn from_digest(id: &TransferId, digest: Digest) -> Self {
         Self {
             second: Self::to_second(id.get_created_ms()),
             hash: read_array(&digest.0, 0),
