@@ -94,7 +94,7 @@ impl BodyInput {
         let mut builder = BodyBuilder::default();
         builder.keys.reserve(self.count_transfers());
         builder.leaves.reserve(self.count_transfers());
-        let mut placements = Vec::new();
+        let (mut placements, mut candidates) = (Vec::new(), Vec::new());
         for hashed in &self.batches {
             let transfers = hashed.batch.transfers.iter().enumerate();
             let placed = transfers.map(|(index, transfer)| {
@@ -108,14 +108,23 @@ impl BodyInput {
                     {
                         Placement::PastDeadline
                     }
-                    IdAge::Current if has_capacity && self.window.insert(&hashed.keys[index]) => {
-                        last_created_ms = created_ms.max(last_created_ms);
-                        Placement::At(builder.push(hashed, index, transfer.as_bytes().len()))
+                    IdAge::Current if has_capacity => {
+                        candidates.push((
+                            &hashed.keys[index],
+                            (index, created_ms, transfer.as_bytes().len()),
+                        ));
+                        Placement::Dropped
                     }
                     _ => Placement::Dropped,
                 }
             });
-            placements.push((hashed.batch.id, placed.collect()));
+            let mut placed: Vec<_> = placed.collect();
+            self.window
+                .insert_each(candidates.drain(..), |(index, created_ms, byte_count)| {
+                    last_created_ms = created_ms.max(last_created_ms);
+                    placed[index] = Placement::At(builder.push(hashed, index, byte_count));
+                });
+            placements.push((hashed.batch.id, placed));
         }
         BodyOutput {
             body: BlockBody {

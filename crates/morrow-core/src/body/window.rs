@@ -38,13 +38,24 @@ impl DuplicateWindow {
         }
     }
 
-    /// Adds `key` and returns whether it was absent.
-    pub fn insert(&mut self, key: &TransferKey) -> bool {
+    /// Adds each key, and calls `on_added` with the value of each that was absent.
+    pub fn insert_each<'a, T>(
+        &mut self,
+        entries: impl Iterator<Item = (&'a TransferKey, T)>,
+        mut on_added: impl FnMut(T),
+    ) {
         let create_group = || Arc::new(HashSet::with_hasher(FixedState::with_seed(self.hash_seed)));
-        let group = self.groups.entry(key.second).or_insert_with(create_group);
-        let is_new = Arc::make_mut(group).insert(key.hash);
-        self.key_count += usize::from(is_new);
-        is_new
+        let mut entries = entries.peekable();
+        while let Some(second) = entries.peek().map(|(key, _)| key.second) {
+            // Once for each key, this atomic operation would keep cache misses from overlapping.
+            let group = Arc::make_mut(self.groups.entry(second).or_insert_with(create_group));
+            while let Some((key, value)) = entries.next_if(|(key, _)| key.second == second) {
+                if group.insert(key.hash) {
+                    self.key_count += 1;
+                    on_added(value);
+                }
+            }
+        }
     }
 
     pub fn contains(&self, key: &TransferKey) -> bool {
@@ -52,9 +63,7 @@ impl DuplicateWindow {
     }
 
     pub fn extend(&mut self, keys: &[TransferKey]) {
-        for key in keys {
-            self.insert(key);
-        }
+        self.insert_each(keys.iter().map(|key| (key, ())), drop);
     }
 
     /// Drops the keys that no block from `timestamp_ms` on can order.
@@ -108,10 +117,10 @@ mod tests {
         let mut window = DuplicateWindow::new(1);
         window.key_count = 329_999_999;
         for (second, is_full) in [(700, false), (701, true)] {
-            window.insert(&TransferKey {
+            window.extend(&[TransferKey {
                 second,
                 hash: [0; 12],
-            });
+            }]);
             assert_eq!(window.is_full(&network, 1_000_500), is_full);
         }
     }

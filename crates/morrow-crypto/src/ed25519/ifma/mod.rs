@@ -11,6 +11,7 @@ mod sum;
 mod tests;
 
 use std::collections::HashMap;
+use std::sync::LazyLock;
 
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use rand_chacha::{ChaCha20Rng, rand_core::Rng};
@@ -20,29 +21,39 @@ use self::sum::{Term, check_sum};
 use super::SignedMessage;
 use crate::avx512::{Ifma, LANE_COUNT};
 
-/// A sum of products of a weight and a scalar. Each is below 2^379, so 2^133 of them fit.
+/// 2^448 modulo the group order.
+static FOLDING_FACTOR: LazyLock<[u64; 4]> = LazyLock::new(|| {
+    let mut bytes = [0; 64];
+    bytes[56] = 1;
+    split_words(Scalar::from_bytes_mod_order_wide(&bytes).as_bytes())
+});
+
+/// A sum of products of a weight and an unreduced hash. Each is below 2^638, so 2^66 of them fit.
 #[derive(Clone, Copy, Default)]
-struct ProductSum([u64; 8]);
+struct ProductSum([u64; 11]);
 
 impl ProductSum {
-    fn add_product(&mut self, weight: [u64; 2], scalar: &[u8; 32]) {
-        for (shift, factor) in weight.into_iter().enumerate() {
-            let (words, mut carry) = (split_words(scalar), 0);
+    fn add_product<const M: usize, const N: usize>(&mut self, left: [u64; M], right: [u64; N]) {
+        for (shift, factor) in left.into_iter().enumerate() {
+            let mut carry = 0;
             for (index, sum) in self.0[shift..].iter_mut().enumerate() {
-                let word = words.get(index).copied().unwrap_or(0);
+                let word = right.get(index).copied().unwrap_or(0);
                 (*sum, carry) = word.carrying_mul_add(factor, *sum, carry);
             }
         }
     }
 
-    fn reduce(&self) -> Scalar {
+    fn reduce(mut self) -> Scalar {
+        // The folded sum is below 2^448 + 2^509.
+        let upper_words = [7, 8, 9, 10].map(|index| std::mem::take(&mut self.0[index]));
+        self.add_product(upper_words, *FOLDING_FACTOR);
         let mut bytes = [0; 64];
-        bytes.copy_from_slice(self.0.map(u64::to_le_bytes).as_flattened());
+        bytes.copy_from_slice(self.0.map(u64::to_le_bytes)[..8].as_flattened());
         Scalar::from_bytes_mod_order_wide(&bytes)
     }
 }
 
-fn split_words(bytes: &[u8; 32]) -> [u64; 4] {
+fn split_words<const N: usize>(bytes: &[u8]) -> [u64; N] {
     std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
 }
 
@@ -52,13 +63,13 @@ fn split_signature<'a>(item: &'a SignedMessage) -> (&'a [u8; 32], &'a [u8; 32]) 
     (&halves[0], &halves[1])
 }
 
-/// Returns SHA-512 of `R || A || message` for each item, as a scalar.
+/// Returns SHA-512 of `R || A || message` for each item.
 #[target_feature(enable = "avx512f")]
-fn compute_challenges(items: &[SignedMessage]) -> Vec<Scalar> {
+fn compute_challenges(items: &[SignedMessage]) -> Vec<[u64; 8]> {
     // Messages of similar length share a vector, so that few lanes are idle.
     let mut indexes = Vec::from_iter(0..items.len());
     indexes.sort_by_key(|index| count_blocks(64 + items[*index].message.len()));
-    let mut challenges = vec![Scalar::ZERO; items.len()];
+    let mut challenges = vec![[0; 8]; items.len()];
     let mut messages: [PaddedMessage; LANE_COUNT] = Default::default();
     for indexes in indexes.chunks(LANE_COUNT) {
         for (message, index) in messages.iter_mut().zip(indexes) {
@@ -69,7 +80,7 @@ fn compute_challenges(items: &[SignedMessage]) -> Vec<Scalar> {
             .iter()
             .zip(hash_messages(&messages[..indexes.len()]))
         {
-            challenges[*index] = Scalar::from_bytes_mod_order_wide(&digest);
+            challenges[*index] = split_words(&digest);
         }
     }
     challenges
@@ -95,10 +106,8 @@ fn list_terms(items: &[SignedMessage], mut random: ChaCha20Rng) -> Option<Vec<Te
             key_sums.push((item.key.0, ProductSum::default()));
             key_sums.len() - 1
         });
-        key_sums[key_index]
-            .1
-            .add_product(weight, challenge.as_bytes());
-        response_sum.add_product(weight, response);
+        key_sums[key_index].1.add_product(weight, challenge);
+        response_sum.add_product(weight, split_words::<4>(response));
         terms.push(Term {
             point: *commitment,
             scalar: [weight[0], weight[1], 0, 0],
