@@ -1,7 +1,7 @@
 //! The signature check of submitted transfers.
 
 use morrow_crypto::SignedMessage;
-use morrow_types::{Transfer, TransferRef};
+use morrow_types::{HashedTransfers, Transfer, TransferRef};
 
 use super::outcome::AdmissionOutcome;
 use crate::io::{Ticket, Worker};
@@ -70,10 +70,12 @@ pub(super) fn admit_submissions(
     }
     AdmissionOutcome {
         job_number,
-        transfers: valid
-            .iter()
-            .map(|(_, transfer)| transfer.to_ref())
-            .collect(),
+        transfers: HashedTransfers::new(
+            valid
+                .iter()
+                .map(|(_, transfer)| transfer.to_ref())
+                .collect(),
+        ),
         tickets: valid.iter().map(|(ticket, _)| *ticket).collect(),
         invalid,
     }

@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use morrow_crypto::Digest;
-use morrow_types::{Batch, BatchId, Fragment, HashedBatch, Transfer, TransferList, ValidatorIndex};
+use morrow_types::{
+    Batch, BatchId, Fragment, HashedBatch, HashedTransfers, Transfer, ValidatorIndex,
+};
 
 use crate::io::Ticket;
 
@@ -16,7 +18,7 @@ pub(crate) enum LaneOutcome {
 pub(crate) struct AdmissionOutcome {
     pub job_number: u64,
     /// The validly signed transfers, and the ticket of each.
-    pub transfers: TransferList,
+    pub transfers: HashedTransfers,
     pub tickets: Vec<Ticket>,
     pub invalid: Vec<(Ticket, Transfer)>,
 }

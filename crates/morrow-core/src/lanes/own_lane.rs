@@ -125,7 +125,7 @@ impl OwnLane {
         }
         let ordered_index = table.get_store(io.index).get_ordered_index();
         let index = get_first_index(view).max(self.tip.index.max(ordered_index) + 1);
-        let hashed = HashedBatch::new(self.tip, index, outcome.transfers);
+        let hashed = HashedBatch::from_hashed_transfers(self.tip, index, outcome.transfers);
         self.tip = hashed.batch.id;
         let stage = BatchStage::Created {
             queue_time: io.now - queued_at,

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
 use morrow_types::{
     BlockChunk, CertifiedHeader, Height, LogPosition, MAX_CHUNK_BYTES, MerkleTree, Receipt,
-    TransferList, TransferRef, encode, hash_leaf,
+    TransferList, TransferRef, encode, hash_leaves,
 };
 
 use super::ArchiveError;
@@ -150,12 +150,7 @@ impl ArchiveFrame {
 }
 
 fn build_tree(transfers: &[TransferRef]) -> MerkleTree {
-    MerkleTree::new(
-        transfers
-            .iter()
-            .map(|it| hash_leaf(it.as_bytes()))
-            .collect(),
-    )
+    MerkleTree::new(hash_leaves(transfers.iter().copied()))
 }
 
 /// Splits consecutive blocks into frames.

@@ -176,7 +176,10 @@ fn sums_match_the_library_for_both_window_sizes() {
 fn product_sums_carry_into_the_upper_words() {
     let (mut sum, weight, scalar) = (ProductSum::default(), u128::MAX >> 2, -Scalar::ONE);
     for _ in 0..1000 {
-        sum.add_product([weight as u64, (weight >> 64) as u64], scalar.as_bytes());
+        sum.add_product(
+            [weight as u64, (weight >> 64) as u64],
+            super::split_words::<4>(scalar.as_bytes()),
+        );
     }
     assert_eq!(
         sum.reduce(),
@@ -208,4 +211,22 @@ fn digests_match_the_library_for_every_length_in_every_lane() {
         }
     }
     run_with_ifma(compare_digests);
+}
+
+#[test]
+fn largest_product_sums_reduce_correctly() {
+    let to_scalar = |words: &[u64]| {
+        let radix = Scalar::from(1_u128 << 64);
+        (words.iter().rev()).fold(Scalar::ZERO, |sum, word| sum * radix + Scalar::from(*word))
+    };
+    assert_eq!(
+        ProductSum([u64::MAX; 11]).reduce(),
+        to_scalar(&[u64::MAX; 11])
+    );
+    let (mut sum, weight, hash) = (ProductSum::default(), [u64::MAX; 2], [u64::MAX; 8]);
+    (0..1000).for_each(|_| sum.add_product(weight, hash));
+    assert_eq!(
+        sum.reduce(),
+        to_scalar(&weight) * to_scalar(&hash) * to_scalar(&[1000])
+    );
 }
