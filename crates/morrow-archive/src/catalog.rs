@@ -41,7 +41,7 @@ pub(crate) struct CatalogEntry {
 pub(crate) struct ObjectTable {
     /// The start of each frame, and its extent in the archive object.
     pub frames: Vec<((Height, u32), Extent)>,
-    /// The rest of the archive object, which only the scrub reads.
+    /// The rest of the archive object. The first has the handovers.
     pub other_extents: Vec<Extent>,
     /// By the hash in a [`morrow_types::TransferKey`].
     pub keys: Index,

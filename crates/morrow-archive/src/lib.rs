@@ -15,6 +15,7 @@ mod memory;
 mod publisher;
 mod record;
 mod repair;
+mod restore;
 mod scrub;
 mod store;
 mod summary;

@@ -6,15 +6,19 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
-use morrow_node::{DirectoryGuard, check_generation_time};
+use morrow_node::{DirectoryGuard, OpenArchive, check_generation_time};
 use morrow_recovery::{Consent, StoppedValidator, enter_generation};
-use morrow_storage::{AbandonedBlocks, FileDisk};
-use morrow_types::{Configuration, Generation, Height, LogVerifier, MemberId, MemberReport};
+use morrow_storage::{AbandonedBlocks, FileDisk, Options};
+use morrow_types::{
+    Configuration, Generation, Height, LogVerifier, MAX_ID_LEAD_MS, MemberId, MemberReport,
+};
 
 use super::RecoveryChannel;
 use super::channel::read_unix_ms;
 use crate::files::replace_genesis_file;
 use crate::reconfigure::{AdminSigner, KeyStore, SigningOutcome};
+
+const ARCHIVE_ADVICE: &str = "cannot read the archive, which may have later blocks; to continue without them, remove [archive] from the configuration until the generation is installed";
 
 /// What an admin approves beyond the default rules. See [`Consent`].
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +78,7 @@ impl RecoveringMember {
                 "the channel's generation {id} is already installed, so nothing was changed. To end that generation too, use a new channel"
             );
         }
+        self.restore_archived_blocks().context(ARCHIVE_ADVICE)?;
         let (nonce, now_ms) = (Digest(rand::random()), read_unix_ms()?);
         let report = (self.open_validator()?).prepare(nonce, now_ms, catch_up_height)?;
         self.guard.renew_id();
@@ -129,7 +134,7 @@ impl RecoveringMember {
         let consent = Consent {
             abandoned_height: overrides.abandoned_height,
             share_configuration: share.map(|it| &*it.configuration),
-            retention_ms: self.store.config.get_retention_ms(),
+            retention_ms: self.find_required_history_ms().context(ARCHIVE_ADVICE)?,
             allows_missing_blocks: overrides.allows_missing_blocks,
             allows_other_segments: overrides.allows_other_segments,
             sender_indexes: overrides.sender_indexes,
@@ -171,6 +176,46 @@ impl RecoveringMember {
             validator.get_reader().import_sender_index(&copies)?;
         }
         Ok(abandoned)
+    }
+
+    fn open_archive(&self) -> Result<Option<OpenArchive>> {
+        let config = self.store.config.archive.as_ref();
+        config
+            .map(|it| OpenArchive::open(it, &self.store.genesis))
+            .transpose()
+    }
+
+    /// The archive outlives a lost or restored disk, and its blocks have receipts.
+    fn restore_archived_blocks(&self) -> Result<()> {
+        let Some(OpenArchive { archive, .. }) = self.open_archive()? else {
+            return Ok(());
+        };
+        // This moves the directory to the current generation.
+        drop(self.open_validator()?);
+        let (network, address) = (self.store.genesis.to_network(), self.id.to_address());
+        let mut storage =
+            morrow_storage::open(self.disk.clone(), &network, address, Options::default())?;
+        if let Some(Height(height)) =
+            archive.restore_latest_blocks(&mut storage, &self.store.verifier)?
+        {
+            tracing::info!(height, "restored the latest blocks from the archive");
+        }
+        Ok(())
+    }
+
+    /// Returns the retention period, or only the duplicate window if the archive has the missing blocks.
+    fn find_required_history_ms(&self) -> Result<Option<u64>> {
+        if let Some(OpenArchive { archive, .. }) = self.open_archive()?
+            && let Some(gap) = self.open_validator()?.get_reader().get_missing().pop()
+        {
+            archive.load_coverage()?;
+            if archive.get_covered_heights()?.contains(&gap.end().0) {
+                return Ok(Some(
+                    self.store.genesis.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS,
+                ));
+            }
+        }
+        Ok(self.store.config.get_retention_ms())
     }
 
     fn open_validator(&self) -> Result<StoppedValidator<'_>> {

@@ -30,7 +30,11 @@ pub(super) fn create_storage_options() -> Options {
     }
 }
 
-fn open_archive(store: Arc<MemoryStore>, genesis: &Genesis, key: &SigningKey) -> Arc<Archive> {
+pub(super) fn open_archive(
+    store: Arc<MemoryStore>,
+    genesis: &Genesis,
+    key: &SigningKey,
+) -> Arc<Archive> {
     let options = ArchiveOptions {
         directory_heights: 64,
         summary_fanout: 2,

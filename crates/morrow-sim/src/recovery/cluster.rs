@@ -55,6 +55,8 @@ pub(super) struct Cluster {
     recorded: Vec<Message>,
     pub transfers: Vec<Transfer>,
     pub has_store_faults: bool,
+    /// Whether the operators keep their archives configured during the current recovery.
+    pub restores_archives: bool,
 }
 
 /// Returns the height of the block that `message` holds or helps to certify.
@@ -110,6 +112,7 @@ impl Cluster {
             recorded: Vec::new(),
             transfers: Vec::new(),
             has_store_faults: false,
+            restores_archives: false,
         }
     }
 

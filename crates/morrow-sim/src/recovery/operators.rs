@@ -1,6 +1,7 @@
 //! The members' operators, who follow `docs/recovery.md` despite power cuts and partitions.
 
-use morrow_crypto::Digest;
+use morrow_archive::StoreError;
+use morrow_crypto::{Digest, SigningKey};
 use morrow_recovery::{
     Consent, ProposalOptions, RecoveryError, Report, StoppedValidator, enter_generation,
     propose_generation,
@@ -11,6 +12,7 @@ use morrow_types::{
     MemberId, Message, SignedGeneration, View,
 };
 
+use super::archives::open_archive;
 use super::cluster::Cluster;
 use super::process::Node;
 use super::weakening::create_verifier;
@@ -27,6 +29,7 @@ const MAX_STEP_OPERATIONS: u64 = 100;
 impl Cluster {
     /// Starts the next generation, and checks it.
     pub(super) fn recover_network(&mut self, disaster: &Disaster) {
+        self.restores_archives = self.scenario.has_archives && self.random.bool();
         let is_cooperative = disaster.strategy == HostileStrategy::Cooperate;
         let hostile_members = self.hostile_members.clone().filter(|_| is_cooperative);
         let members = Vec::from_iter(self.participants.iter().copied().chain(hostile_members));
@@ -150,7 +153,13 @@ impl Cluster {
     fn prepare_members(&mut self, members: &[usize], catch_up_height: Height) -> Vec<Report> {
         Vec::from_iter(members.iter().map(|&index| {
             let nonce = Digest(self.draw_bytes());
+            let key = self
+                .restores_archives
+                .then(|| self.setup.keys.identities[index].clone());
             let report = self.run_command(index, |node, verifier, now_ms| {
+                if let Some(key) = &key {
+                    restore_archived_blocks(node, verifier, key)?;
+                }
                 open_validator(node, verifier)?.prepare(nonce, now_ms, catch_up_height)
             });
             report.expect("the disk has no fault")
@@ -368,4 +377,22 @@ fn open_validator<'a>(
     verifier: &'a LogVerifier,
 ) -> Result<StoppedValidator<'a>, RecoveryError> {
     StoppedValidator::open(node.disk.clone(), &node.genesis, verifier, node.member)
+}
+
+/// An operator whose store is unreadable continues without it.
+fn restore_archived_blocks(
+    node: &Node,
+    verifier: &LogVerifier,
+    key: &SigningKey,
+) -> Result<(), RecoveryError> {
+    drop(open_validator(node, verifier)?);
+    let (network, address) = (node.genesis.to_network(), node.member.to_address());
+    let mut storage =
+        morrow_storage::open(node.disk.clone(), &network, address, Default::default())?;
+    match open_archive(node.store.clone(), &node.genesis, key)
+        .restore_latest_blocks(&mut storage, verifier)
+    {
+        Err(StoreError::Storage(error)) => Err(error.into()),
+        _ => Ok(()),
+    }
 }

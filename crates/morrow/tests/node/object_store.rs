@@ -42,7 +42,7 @@ fn create_archiving_network() -> TestNetwork {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn pruned_history_survives_lost_objects_a_wipe_and_a_generation() {
+async fn pruned_history_survives_lost_objects_and_the_loss_of_every_disk() {
     let mut network = create_archiving_network();
     let store_url = network.get_store_url();
     let receipt = network.submit_transfers(1_500, 1_000).await.remove(700);
@@ -98,9 +98,15 @@ async fn pruned_history_survives_lost_objects_a_wipe_and_a_generation() {
     check_history(&network, OBSERVER).await;
     network.stop_validator(OBSERVER, Signal::TERM);
 
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    let refresh_height = network.get_metric(0, "morrow_durable_height") as u64;
+    let all_blocks = network.read_blocks(0, refresh_height);
+    network.read_blocks(0, refresh_height + 200);
     network.stop_founders(Signal::TERM);
+    network.run_script("rm -r validator-?/data");
     network.start_new_generation();
     check_history(&network, 0).await;
+    assert!(network.read_blocks(0, refresh_height) == all_blocks);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
