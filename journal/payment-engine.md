@@ -49,7 +49,12 @@ The attempt stays until its slot ends, because a request with a later deadline m
 ## The simulation
 
 Its first seed found a double payment that the earlier code has too. Spelling A pays under the shared id, and B under its own. A generation withdraws both, a validator replays B's transfer, and a new request for B takes the free shared id.
-A payment under a spelling's own id is now also searched after a generation. **The race within that slot is open** (`known_issue_withdrawn_spelling_is_paid_once_within_its_slot`).
-Reusing B's own id is worse, because another copy would take the shared one without any replay. Paying nothing until the slot ends would close it, but stops every bank for up to 5.5 minutes after each generation.
+A payment under a spelling's own id is now also searched after a generation. That leaves a race within the slot:
 
-Otherwise 10,000 seeds of 600 steps passed, before deadlines were added. Seed 383 failed only because the checker expected a forgotten payment among the lost ones. Seven weakenings are caught.
+| Option | Verdict |
+|---|---|
+| Reuse B's own id | Worse: another copy takes the shared id, without any replay. |
+| Payers sign nothing until the slot ends | I first thought that this closes it. But B may have competed for the shared id before it took its own, and both old transfers can be replayed. |
+| **A member approves a generation only one slot after its `prepare`** | Chosen. An honest approver has voted for the last block, so every derived id has expired. It costs up to six minutes of a manual procedure. Development networks and rehearsals do not wait. |
+
+Otherwise 10,000 seeds of 600 steps passed, before deadlines were added. Seed 383 failed only because the checker expected a forgotten payment among the lost ones. Eight weakenings are caught.

@@ -57,6 +57,10 @@ pub enum RecoveryError {
     #[error("this validator has no block to abandon up to height {0}")]
     NothingToAbandon(Height),
     #[error(
+        "transfers from before this member's `prepare` can still be ordered, which could pay a reference twice; run this again in {remaining_seconds} s"
+    )]
+    UnexpiredIds { remaining_seconds: u64 },
+    #[error(
         "the generation's min_timestamp_ms is {value}, expected {min_ms} to {max_ms}; check the clocks"
     )]
     ImplausibleTime {

@@ -6,7 +6,7 @@ use morrow_crypto::Digest;
 use morrow_storage::{BlockReader, Disk, Opened, Options, UnopenedDirectory};
 use morrow_types::{
     Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis, Height,
-    LogHeader, LogRecord, LogVerifier, MemberId, MemberReport, Network,
+    LogHeader, LogRecord, LogVerifier, MAX_ID_LEAD_MS, MemberId, MemberReport, Network,
 };
 
 use crate::proposal::{create_successor, get_default_configuration, is_replaced_key};
@@ -140,6 +140,7 @@ impl<'a> StoppedValidator<'a> {
         self.check_consent(generation, consent)?;
         self.check_configuration(generation, consent)?;
         check_sender_indexes(&generation.sender_indexes, consent.sender_indexes)?;
+        self.check_id_expiry(end.prepared_ms, now_ms)?;
         // Unless the operator abandons them, the validator has no votes above the new limit.
         let kept_height = generation.get_kept_height();
         end.max_height = kept_height.max(self.get_voted_height());
@@ -302,6 +303,20 @@ impl<'a> StoppedValidator<'a> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A payer may have signed a second id for a reference because an abandoned block had used up the
+    /// first. The generation could order both, so it must start after they have expired.
+    fn check_id_expiry(&self, prepared_ms: u64, now_ms: u64) -> Result<(), RecoveryError> {
+        let latest_id_ms = prepared_ms + MAX_ID_LEAD_MS + self.network.parameters.clock_skew_ms;
+        let earliest_ms =
+            self.network.get_id_range(latest_id_ms).end() + self.network.get_max_ordinary_lag_ms();
+        if self.genesis.is_production() && now_ms < earliest_ms {
+            return Err(RecoveryError::UnexpiredIds {
+                remaining_seconds: (earliest_ms - now_ms).div_ceil(1000),
+            });
+        }
+        Ok(())
     }
 
     /// An earlier time would revive ids that abandoned blocks had expired, and a later one would

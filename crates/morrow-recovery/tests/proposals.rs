@@ -23,7 +23,12 @@ fn create_verifier(genesis: &Genesis) -> LogVerifier {
 
 impl Fixture {
     fn new() -> Self {
-        let (genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        Self::with_genesis(|_| ())
+    }
+
+    fn with_genesis(edit: fn(&mut Genesis)) -> Self {
+        let (mut genesis, keys) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        edit(&mut genesis);
         let (verifier, disks) = (
             create_verifier(&genesis),
             [(); 4].map(|()| MemoryDisk::new()),
@@ -47,11 +52,15 @@ impl Fixture {
     }
 
     fn check_proposal(&self, generation: &Generation) -> Result<(), RecoveryError> {
+        self.check_proposal_at(generation, NOW_MS)
+    }
+
+    fn check_proposal_at(&self, generation: &Generation, now_ms: u64) -> Result<(), RecoveryError> {
         let (disk, verifier) = (self.disks[0].clone(), create_verifier(&self.genesis));
         StoppedValidator::open(disk, &self.genesis, &verifier, MemberId(0))?.check_proposal(
             generation,
             Consent::default(),
-            NOW_MS,
+            now_ms,
         )
     }
 
@@ -183,4 +192,19 @@ fn catch_up_after_an_interrupted_installation_withdraws_the_consent() {
         UnopenedDirectory::new(disk.clone(), &genesis.to_network(), member.to_address());
     let end = GenerationEnd::find_latest(&directory.read_vote_log().unwrap());
     assert_eq!(end.unwrap().accepted_generation, None);
+}
+
+#[test]
+fn production_member_approves_only_once_the_slot_of_its_preparation_has_ended() {
+    let fixture = Fixture::with_genesis(|genesis| {
+        genesis.key_origin = KeyOrigin::Ceremony;
+        genesis.validators[0].name = "bank".to_owned();
+    });
+    let end_ms = NOW_MS + fixture.genesis.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS;
+    let result = fixture.check_proposal_at(&fixture.generation, end_ms);
+    assert!(
+        matches!(result, Err(RecoveryError::UnexpiredIds { .. })),
+        "{result:?}"
+    );
+    (fixture.check_proposal_at(&fixture.generation, end_ms + 60_000)).unwrap();
 }

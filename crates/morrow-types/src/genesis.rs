@@ -272,6 +272,15 @@ impl Genesis {
             .collect()
     }
 
+    /// Returns whether it is from a key ceremony other than a rehearsal.
+    pub fn is_production(&self) -> bool {
+        // `dkg rehearse` gives these names.
+        let mut members = self.validators.iter().enumerate();
+        let is_rehearsal =
+            members.all(|(index, member)| member.name == format!("validator-{index}"));
+        !is_rehearsal && self.key_origin != KeyOrigin::Dealer
+    }
+
     /// Returns the values that the protocol derives from this genesis.
     pub fn to_network(&self) -> Network {
         let id = hash_value("morrow/v1/genesis", self);

@@ -422,6 +422,7 @@ fn each_weakening_is_caught() {
         (Weakening::NoServiceMark, "paid twice"),
         (Weakening::RedatedRequest, "paid twice"),
         (Weakening::UnenforcedDeadline, "rejected"),
+        (Weakening::EarlyGeneration, "paid twice"),
     ] {
         let mut errors = (0..SEED_COUNT)
             .filter_map(|seed| Simulation::run(&genesis, seed, Some(weakening)).err());
@@ -429,16 +430,5 @@ fn each_weakening_is_caught() {
             errors.any(|it| it.to_string().contains(expected)),
             "{weakening:?}"
         );
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a reference is paid twice")]
-fn known_issue_withdrawn_spelling_is_paid_once_within_its_slot() {
-    let genesis = create_genesis();
-    for seed in 0..SEED_COUNT {
-        if let Err(error) = Simulation::run(&genesis, seed, Some(Weakening::EarlyGeneration)) {
-            panic!("known issue: {error}");
-        }
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use morrow_client::Client;
 use morrow_crypto::Digest;
 use morrow_payments::{Payer, PayerConfig, PaymentPolicy, Predecessor, StateFile, Timestamp};
-use morrow_types::{Genesis, KeyOrigin, Network};
+use morrow_types::{Genesis, Network};
 
 use super::connection::ConnectionArguments;
 use super::key_file::AccountKey;
@@ -107,7 +107,7 @@ pub async fn open_state_file(
     let state_file = StateFile::open(path, key.open_payment_key()?, &genesis.to_network(), false)?;
     // A snapshot of a running machine has everything by which a new key could be recognized.
     ensure!(
-        !is_production(genesis) || state_file.has_network().await?,
+        !genesis.is_production() || state_file.has_network().await?,
         "state file {} names no network, so it may be a snapshot of a key that has since paid on another network. If the key has paid on no other network, run `morrow reconcile --adopt-state {}`. Create further keys with `morrow keygen --genesis FILE`",
         path.display(),
         state_file.get_network().id
@@ -139,12 +139,4 @@ pub async fn apply_cutover(key: &AccountKey, state_file: &StateFile) -> Result<(
 /// Returns the default path of the state file of the key file at `key_path`.
 pub fn get_state_path(key_path: &Path) -> PathBuf {
     key_path.with_added_extension("state")
-}
-
-/// Returns whether `genesis` is from a key ceremony other than a rehearsal.
-pub fn is_production(genesis: &Genesis) -> bool {
-    // `dkg rehearse` gives these names.
-    let mut members = genesis.validators.iter().enumerate();
-    let is_rehearsal = members.all(|(index, member)| member.name == format!("validator-{index}"));
-    !is_rehearsal && genesis.key_origin != KeyOrigin::Dealer
 }

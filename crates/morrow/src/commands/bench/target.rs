@@ -6,8 +6,6 @@ use anyhow::{Result, ensure};
 use morrow_node::GENESIS_FILE_NAME;
 use morrow_types::Genesis;
 
-use crate::client::account::is_production;
-
 #[derive(clap::Args)]
 pub struct Target {
     /// The network directory, which holds genesis.json and nodes.json
@@ -23,7 +21,7 @@ impl Target {
     pub fn check_directory(&self) -> Result<&Path> {
         let (genesis, _) = Genesis::load(&self.directory.join(GENESIS_FILE_NAME))?;
         ensure!(
-            self.allow_production || !is_production(&genesis),
+            self.allow_production || !genesis.is_production(),
             "the network in {} is from a key ceremony, and test transfers would stay in its log; \
              pass --allow-production to send them",
             self.directory.display()
