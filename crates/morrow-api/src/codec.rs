@@ -93,6 +93,44 @@ impl BoundedMessage for proto::SubmitStreamResponse {
     }
 }
 
+#[derive(Message)]
+struct BatchResponseOutline {
+    #[prost(message, repeated, tag = "1")]
+    blocks: Vec<()>,
+    #[prost(message, repeated, tag = "2")]
+    results: Vec<()>,
+}
+
+/// `SubmitBatchResponse`, whose groups decode as one of each kind.
+#[derive(Message)]
+struct BatchEntriesOutline {
+    #[prost(message, required, tag = "1")]
+    blocks: BlockReceiptsOutline,
+    #[prost(message, required, tag = "2")]
+    results: ListOutline,
+}
+
+impl BoundedMessage for proto::SubmitBatchResponse {
+    fn count_entries(bytes: &[u8]) -> Result<usize, prost::DecodeError> {
+        let groups = BatchResponseOutline::decode(bytes)?;
+        let BatchEntriesOutline { blocks, results } = BatchEntriesOutline::decode(bytes)?;
+        Ok((groups.blocks.len() + groups.results.len())
+            .max(blocks.entries.len() + results.entries.len()))
+    }
+}
+
+impl BoundedMessage for proto::SubmitBatchRequest {
+    fn count_entries(mut bytes: &[u8]) -> Result<usize, prost::DecodeError> {
+        let mut field_count = 0;
+        while !bytes.is_empty() {
+            let (tag, wire_type) = prost::encoding::decode_key(&mut bytes)?;
+            prost::encoding::skip_field(wire_type, tag, &mut bytes, Default::default())?;
+            field_count += 1;
+        }
+        Ok(field_count)
+    }
+}
+
 impl BoundedMessage for proto::SubmitRequest {}
 impl BoundedMessage for proto::TransferResult {}
 impl BoundedMessage for proto::GetReceiptRequest {}

@@ -5,6 +5,8 @@
 
 mod answer;
 #[cfg(feature = "grpc")]
+mod batch;
+#[cfg(feature = "grpc")]
 mod block_receipts;
 #[cfg(feature = "grpc")]
 mod claim;
@@ -12,6 +14,7 @@ mod claim;
 mod codec;
 #[cfg(feature = "grpc")]
 mod convert;
+mod credit;
 #[cfg(feature = "grpc")]
 mod listing;
 mod nodes;
@@ -20,6 +23,8 @@ use std::time::Duration;
 
 pub use answer::{Answer, BusyReason, Inclusion};
 #[cfg(feature = "grpc")]
+pub use batch::encode_batch_response;
+#[cfg(feature = "grpc")]
 pub use block_receipts::{OrderedSubmission, decode_block_receipts, encode_block_receipts};
 #[cfg(feature = "grpc")]
 pub use claim::{Claim, ClaimSigner, Claimant, ExpiryKey, STATUS_NONCE_BYTES};
@@ -27,6 +32,7 @@ pub use claim::{Claim, ClaimSigner, Claimant, ExpiryKey, STATUS_NONCE_BYTES};
 pub use codec::BoundedMessage;
 #[cfg(feature = "grpc")]
 pub use convert::{DecodeError, FULL_MESSAGE_BYTES, encode_results};
+pub use credit::CreditDivider;
 pub use nodes::{
     ClientCredentials, NODES_FILE_NAME, NODES_FORMAT_VERSION, Node, NodeList, NodeListError,
 };
@@ -48,6 +54,8 @@ pub const MAX_REQUEST_BYTES: usize = 1024 * 1024;
 pub const MAX_RESPONSE_BYTES: usize = 2 * 1024 * 1024;
 /// The most submissions or receipts in one stream message.
 pub const MAX_MESSAGE_ENTRIES: usize = 4096;
+/// The most transfers in one `SubmitBatch` call.
+pub const MAX_BATCH_TRANSFERS: usize = 1024;
 /// The most siblings in a Merkle path, because positions have 32 bits.
 pub const MAX_PATH_LENGTH: usize = 32;
 /// How long `ListTransfers` waits for the first block of its range.

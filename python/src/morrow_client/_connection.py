@@ -4,9 +4,11 @@ import math
 import os
 import re
 import stat
+import sys
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from ipaddress import ip_address
 from pathlib import Path
@@ -43,6 +45,8 @@ _CHANNEL_OPTIONS: _Options = [
     ("grpc.keepalive_time_ms", 15_000),
     ("grpc.keepalive_permit_without_calls", 1),
     ("grpc.http2.max_pings_without_data", 0),
+    # The client retries by itself, and gRPC's own retries can hang after a GOAWAY.
+    ("grpc.enable_retries", 0),
     ("grpc.use_local_subchannel_pool", 1),
 ]
 
@@ -63,7 +67,10 @@ class Connection:
         self._lock = threading.RLock()
         self._open_channels: set[grpc.Channel] = set()
         self._is_closed = False
-        self._channel = self.open_channel(_MAX_SHORT_RESPONSE_BYTES)
+        # The channels that unary calls share, by their limit on a response.
+        self._channels: dict[int, grpc.Channel] = {}
+        # Until when the validator is taken to be of a release without `SubmitBatch`.
+        self.lacks_batches_until = 0.0
         # The deadline of the first call since the latest response.
         self._dead_at = math.inf
 
@@ -79,16 +86,21 @@ class Connection:
             self._open_channels.add(channel := self._create_channel(options))
             return channel
 
-    def close_channel(self, channel: grpc.Channel) -> None:
+    def close_channel(self, channel: grpc.Channel) -> threading.Thread:
+        """Returns the thread that closes it. After a proxy's GOAWAY, gRPC can take minutes."""
         with self._lock:
             self._open_channels.discard(channel)
-        channel.close()
+        thread = threading.Thread(target=channel.close, daemon=True)
+        # No thread starts while the interpreter exits, which closes the socket too.
+        if not sys.is_finalizing():
+            with suppress(RuntimeError):
+                thread.start()
+        return thread
 
-    def close(self) -> None:
+    def close(self) -> list[threading.Thread]:
         with self._lock:
             self._is_closed = True
-            for channel in list(self._open_channels):
-                self.close_channel(channel)
+            return list(map(self.close_channel, list(self._open_channels)))
 
     def start_call(
         self, method_name: str, message: bytes, timeout_s: float, service_path: str = SERVICE_PATH
@@ -98,14 +110,17 @@ class Connection:
         Pings do not show that, because a proxy or a stuck server still answers them.
         """
         with self._lock:
+            self.check_open()
             if time.monotonic() >= self._dead_at:
-                self.close_channel(self._channel)
-                self._channel, self._dead_at = (
-                    self.open_channel(_MAX_SHORT_RESPONSE_BYTES),
-                    math.inf,
-                )
+                while self._channels:
+                    self.close_channel(self._channels.popitem()[1])
+                self._dead_at = math.inf
+            is_batch = method_name == "SubmitBatch"
+            limit = _MAX_RESPONSE_BYTES if is_batch else _MAX_SHORT_RESPONSE_BYTES
+            if limit not in self._channels:
+                self._channels[limit] = self.open_channel(limit)
             self._dead_at = min(self._dead_at, time.monotonic() + timeout_s)
-            method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(
+            method: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channels[limit].unary_unary(
                 service_path + method_name
             )
             future = method.future(message, timeout=timeout_s)
@@ -244,13 +259,16 @@ def decode_certified(message: proto.CertifiedHeader) -> CertifiedHeader:
     return CertifiedHeader(header, message.certificate)
 
 
-def decode_receipt(message: proto.Receipt) -> Receipt:
-    path = message.path
+def decode_path(path: bytes) -> tuple[bytes, ...]:
     if len(path) % 32 or len(path) > _MAX_PATH_BYTES:
         raise FormatError(f"path has {len(path)} bytes, expected up to 32 digests")
+    return tuple([path[offset : offset + 32] for offset in range(0, len(path), 32)])
+
+
+def decode_receipt(message: proto.Receipt) -> Receipt:
     return Receipt(
         decode_certified(message.certified),
         message.position,
-        tuple(path[offset : offset + 32] for offset in range(0, len(path), 32)),
+        decode_path(message.path),
         Transfer.decode(message.transfer),
     )

@@ -2,10 +2,11 @@
 
 import queue
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import Generic
+from typing import Generic, TypeVar
 
 import grpc
 from google.protobuf.message import DecodeError
@@ -17,7 +18,9 @@ from ._request_queue import MAX_PENDING_REQUESTS, RequestQueue
 from ._requests import Request, Result, RetryAction
 from ._server_user import ServerUserError
 from .errors import FormatError, ProofError
-from .outcome import NotYetKnown, Unknown, UnknownCause
+from .outcome import Lookup, NotYetKnown, Unknown, UnknownCause
+
+Item = TypeVar("Item")
 
 _MIN_LOOKUP_TIMEOUT_S = 10.0
 # Bounds the time for which starting requests delays the handling of answers.
@@ -37,7 +40,7 @@ _FAN_OUT_DELAY_FACTOR = 1 / 6
 
 
 @dataclass(frozen=True)
-class _Call:
+class Call:
     # A plain `Future` is the proof of the current epoch, which is the last step of an expiry,
     # or the check of a receipt's key and generation, or holds the reason why no call was made.
     future: "grpc.Future[bytes] | Future[bool]"
@@ -46,6 +49,8 @@ class _Call:
     expiry: proto.TransferResult | None = None
     # The signers of the expiry before the proof was requested.
     claimants: frozenset[bytes] = frozenset()
+    # For a batch, the index of each transfer that the call carries.
+    indexes: list[int] = field(default_factory=list)
 
 
 @dataclass(eq=False)
@@ -53,7 +58,7 @@ class Pending(Generic[Result]):
     index: int
     request: Request[Result]
     started_at: float
-    calls: dict[Connection, _Call] = field(default_factory=dict)
+    calls: dict[Connection, Call] = field(default_factory=dict)
     # The answers whose receipts await a group key or a generation check, by source.
     unchecked: dict[Connection, proto.TransferResult] = field(default_factory=dict)
     excluded: set[Connection] = field(default_factory=set)
@@ -68,6 +73,8 @@ class Pending(Generic[Result]):
     held_since: float | None = None
     is_in_window: bool = False
     has_awaited_window: bool = False
+    # Whether it counts toward the limit on the items that are read ahead.
+    holds_capacity: bool = True
 
     def can_call(self, connection: Connection, now: float) -> bool:
         return (
@@ -77,7 +84,7 @@ class Pending(Generic[Result]):
         )
 
 
-class Dispatcher(Generic[Result]):
+class Dispatcher(ABC, Generic[Item, Result]):
     """Runs on one thread. gRPC threads only put completed calls into a queue."""
 
     def __init__(
@@ -95,11 +102,11 @@ class Dispatcher(Generic[Result]):
         # More than a third of the validators, so that f failures in a row cost no delay.
         self._max_immediate_retries = len(connections) // 3 + 1
         self._completed = queue.SimpleQueue[tuple[Pending[Result], Connection] | None]()
-        self._unstarted = RequestQueue[Request[Result]]()
+        self._unstarted = RequestQueue[Item]()
         self._pending: dict[int, Pending[Result]] = {}
         self._results: dict[int, Result] = {}
 
-    def run_requests(self, requests: Iterable[Request[Result]]) -> list[Result]:
+    def run_requests(self, requests: Iterable[Item]) -> list[Result]:
         """Returns the results in the order of `requests`, which is consumed as calls complete."""
         self._unstarted.feed_consumer(requests, self._run_loop, lambda: self._completed.put(None))
         return [self._results[index] for index in range(len(self._results))]
@@ -118,8 +125,10 @@ class Dispatcher(Generic[Result]):
                 if unstarted.is_complete and not unstarted.items and not self._pending:
                     return
                 capacity = min(MAX_PENDING_REQUESTS - len(self._pending), _MAX_START_COUNT)
-                for _ in range(start_count := min(capacity, len(unstarted.items))):
-                    self._start_request(Pending(*unstarted.items.popleft(), time.monotonic()))
+                start_count = 0
+                while start_count < capacity and unstarted.items and (new := self._take_request()):
+                    self._start_request(new)
+                    start_count += 1
                 self._handle_completed_calls(0 if start_count else _TICK_S)
                 if time.monotonic() >= next_tick:
                     self._update_timing()
@@ -130,6 +139,10 @@ class Dispatcher(Generic[Result]):
         finally:
             for pending in self._pending.values():
                 self._abandon_request(pending)
+
+    @abstractmethod
+    def _take_request(self) -> Pending[Result] | None:
+        """Removes the first unstarted items, of which there is one, unless they must wait."""
 
     def _abandon_request(self, pending: Pending[Result]) -> None:
         for call in pending.calls.values():
@@ -150,7 +163,7 @@ class Dispatcher(Generic[Result]):
                 self._handle_call(*completed)
                 self._advance_request(completed[0])
 
-    def _is_overdue(self, call: _Call, now: float) -> bool:
+    def _is_overdue(self, call: Call, now: float) -> bool:
         # A change of the timing makes honest validators look late.
         if is_overdue := now >= call.started_at + self._attempt_timeout_s:
             self._epochs.refresh_parameters()
@@ -159,13 +172,8 @@ class Dispatcher(Generic[Result]):
     def _handle_call(self, pending: Pending[Result], connection: Connection) -> None:
         request, call, now = pending.request, pending.calls.pop(connection), time.monotonic()
         try:
-            if connection in pending.unchecked:
-                action = self._finish_receipt_check(pending, connection, call)
-            else:
-                answer = self._read_answer(pending, connection, call, now)
-                if answer is None or self._start_receipt_check(pending, connection, call, answer):
-                    return
-                action = request.handle_answer(connection.index, answer)
+            if (action := self._handle_response(pending, connection, call, now)) is None:
+                return
             if self._needs_another_proof(call):
                 action = RetryAction.RETRY_LATER
             # A refusal takes one round trip. A late one holds a transfer as silence does.
@@ -204,11 +212,22 @@ class Dispatcher(Generic[Result]):
         if action is RetryAction.EXCLUDE_AND_SUSPEND:
             self._suspend_connection(connection, now)
 
+    def _handle_response(
+        self, pending: Pending[Result], connection: Connection, call: Call, now: float
+    ) -> RetryAction | None:
+        """Returns `None` if the request has expired, or a further call must confirm the answer."""
+        if connection in pending.unchecked:
+            return self._finish_receipt_check(pending, connection, call)
+        answer = self._read_answer(pending, connection, call, now)
+        if answer is None or self._start_receipt_check(pending, connection, call, answer):
+            return None
+        return pending.request.handle_answer(connection.index, answer)
+
     def _start_receipt_check(
         self,
         pending: Pending[Result],
         connection: Connection,
-        call: _Call,
+        call: Call,
         answer: proto.TransferResult,
     ) -> bool:
         """Withholds a receipt that is old or of an unknown epoch. Returns whether it did."""
@@ -221,11 +240,11 @@ class Dispatcher(Generic[Result]):
             return False
         future = checker.start_receipt_check(connection, decode_certified(header), created_ms)
         pending.unchecked[connection] = answer
-        self._add_call(pending, connection, _Call(future, call.started_at))
+        self._add_call(pending, connection, Call(future, call.started_at))
         return True
 
     def _finish_receipt_check(
-        self, pending: Pending[Result], connection: Connection, call: _Call
+        self, pending: Pending[Result], connection: Connection, call: Call
     ) -> RetryAction:
         answer = pending.unchecked.pop(connection)
         if call.future.result():
@@ -238,7 +257,7 @@ class Dispatcher(Generic[Result]):
         """Is called with each `answer` before it is verified."""
 
     def _read_answer(
-        self, pending: Pending[Result], connection: Connection, call: _Call, now: float
+        self, pending: Pending[Result], connection: Connection, call: Call, now: float
     ) -> proto.TransferResult | None:
         """Returns `None` if it confirms an expiry, or starts a further call that one needs."""
         request, latest = pending.request, self._epochs.membership.latest
@@ -270,10 +289,10 @@ class Dispatcher(Generic[Result]):
         elif request.record_claimant(signature) and (
             signature.epoch > latest.epoch or not latest.count_missing_claims(request.claimants)
         ):
-            proof = _Call(self._epochs.start_proof(), now, answer, request.claimants)
+            proof = Call(self._epochs.start_proof(), now, answer, request.claimants)
             self._add_call(pending, connection, proof)
 
-    def _needs_another_proof(self, call: _Call) -> bool:
+    def _needs_another_proof(self, call: Call) -> bool:
         """Returns whether `call` left an expiry unconfirmed only because too few were ready."""
         return (
             bool(call.claimants)
@@ -337,6 +356,9 @@ class Dispatcher(Generic[Result]):
             return 0
         return min(_FAN_OUT_PER_FAILURE * len(times), len(self._connections) // 3)
 
+    def _get_call_timeout_s(self) -> float:
+        return max(_CALL_TIMEOUT_FACTOR * self._attempt_timeout_s, _MIN_CALL_TIMEOUT_S)
+
     def _start_call(
         self,
         pending: Pending[Result],
@@ -344,28 +366,29 @@ class Dispatcher(Generic[Result]):
         now: float,
         expiry: proto.TransferResult | None = None,
     ) -> None:
-        timeout_s = max(_CALL_TIMEOUT_FACTOR * self._attempt_timeout_s, _MIN_CALL_TIMEOUT_S)
+        timeout_s = self._get_call_timeout_s()
         if expiry is None:
             future = connection.start_call(self._method_name, pending.request.message, timeout_s)
         else:
             future = connection.start_call("GetStatus", b"", timeout_s)
-        self._add_call(pending, connection, _Call(future, now, expiry))
+        self._add_call(pending, connection, Call(future, now, expiry))
 
     def _fail_call(
         self, pending: Pending[Result], connection: Connection, error: Exception
     ) -> None:
         future = Future[bool]()
         future.set_exception(error)
-        self._add_call(pending, connection, _Call(future, time.monotonic()))
+        self._add_call(pending, connection, Call(future, time.monotonic()))
 
-    def _add_call(self, pending: Pending[Result], connection: Connection, call: _Call) -> None:
+    def _add_call(self, pending: Pending[Result], connection: Connection, call: Call) -> None:
         pending.calls[connection] = call
         call.future.add_done_callback(lambda _: self._completed.put((pending, connection)))
 
     def _finish_request(self, pending: Pending[Result], result: Result, now: float) -> None:
         self._results[pending.index] = result
         del self._pending[pending.index]
-        self._unstarted.record_result()
+        if pending.holds_capacity:
+            self._unstarted.release_capacity()
         for connection, call in pending.calls.items():
             has_answered = connection in pending.unchecked
             if call.future.cancel() and not has_answered and self._is_overdue(call, now):
@@ -376,3 +399,8 @@ class Dispatcher(Generic[Result]):
     ) -> None:
         end = now + _SUSPENSION_FACTOR * self._attempt_timeout_s
         connection.suspend_until(end, is_merely_late=is_merely_late)
+
+
+class LookupDispatcher(Dispatcher[Request[Lookup], Lookup]):
+    def _take_request(self) -> Pending[Lookup]:
+        return Pending(*self._unstarted.items.popleft(), time.monotonic())

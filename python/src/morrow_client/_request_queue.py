@@ -23,8 +23,8 @@ class RequestQueue(Generic[_Item]):
         self.is_cancelled = False
         self._capacity = threading.Semaphore(MAX_PENDING_REQUESTS - 1)
 
-    def record_result(self) -> None:
-        self._capacity.release()
+    def release_capacity(self, item_count: int = 1) -> None:
+        self._capacity.release(item_count)
 
     def feed_consumer(
         self, items: Iterable[_Item], consume: Callable[[], None], wake_consumer: Callable[[], None]

@@ -2,17 +2,29 @@
 
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 
-from ._connection import Connection
-from ._dispatcher import Dispatcher, Pending
+import grpc
+
+from ._batch import Batch
+from ._connection import Connection, get_response
+from ._dispatcher import Call, Dispatcher, Pending
 from ._epoch_proof import EpochProver
 from ._proto import morrow_pb2 as proto
+from ._request_queue import MAX_PENDING_REQUESTS
+from ._requests import RetryAction, Submission
 from ._router import PREFERRED, Router
 from ._server_user import ServerUserError
 from .network import Parameters
 from .outcome import Acknowledged, Conflict, Expired, Outcome, Unknown, UnknownCause
+from .transfer import Transfer
 
 _MIN_SUBMIT_TIMEOUT_S = 60.0
+_BATCH_PROBE_INTERVAL_S = 60.0
+_MIN_BATCH_COUNT = 4
+_MAX_BATCH_COUNT = 256
+# A batch ends once its memos have this size.
+_FULL_BATCH_MEMO_BYTES = 32 * 1024
 # The next receipt may take this many times as long as the latest.
 _LATENCY_MARGIN = 1.5
 _MIN_REMAINING_S = 1.0
@@ -25,7 +37,7 @@ def get_attempt_timeout_s(parameters: Parameters, delay_estimate_s: float = 0.0)
     return (parameters.block_interval_ms + 8 * delay_ms) / 1000
 
 
-class SubmitDispatcher(Dispatcher[Outcome]):
+class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
     def __init__(
         self,
         connections: Sequence[Connection],
@@ -34,7 +46,10 @@ class SubmitDispatcher(Dispatcher[Outcome]):
         timeout_s: float | None,
         *,
         sheds_overload: bool,
+        trusted: int | None = None,
     ) -> None:
+        self._trusted = trusted
+        self._batches: dict[Pending[Outcome], Batch] = {}
         self._router = router
         self._sheds_overload = sheds_overload
         super().__init__(connections, epochs, "Submit", timeout_s)
@@ -51,6 +66,74 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             self._attempt_timeout_s = get_attempt_timeout_s(parameters, delay_s)
             self._router.set_timing(parameters.delay_bound_ms / 1000, self._attempt_timeout_s)
 
+    def _take_request(self) -> Pending[Outcome] | None:
+        items, membership, now = self._unstarted.items, self._epochs.membership, time.monotonic()
+        # A transfer's timeout starts here, so few may wait for a validator.
+        if self._count_unsent_transfers() >= MAX_PENDING_REQUESTS:
+            return None
+        if len(items) < _MIN_BATCH_COUNT or now < self._connections[PREFERRED].lacks_batches_until:
+            index, transfer = items.popleft()
+            return Pending(index, Submission(membership, self._trusted, transfer), now)
+        transfers, memo_bytes = list[tuple[int, Transfer]](), 0
+        while items and len(transfers) < _MAX_BATCH_COUNT and memo_bytes < _FULL_BATCH_MEMO_BYTES:
+            transfers.append(item := items.popleft())
+            memo_bytes += len(item[1].fields.memo)
+        self._unstarted.release_capacity(len(transfers))
+        # A negative index is that of no outcome.
+        batch = Batch(membership, transfers)
+        pending = Pending(~transfers[0][0], batch, now, holds_capacity=False)
+        self._batches[pending] = batch
+        return pending
+
+    def _count_unsent_transfers(self) -> int:
+        return sum(len(batch.remaining) for it, batch in self._batches.items() if not it.calls)
+
+    def _start_call(
+        self,
+        pending: Pending[Outcome],
+        connection: Connection,
+        now: float,
+        expiry: proto.TransferResult | None = None,
+    ) -> None:
+        if not isinstance(batch := pending.request, Batch):
+            return super()._start_call(pending, connection, now, expiry)
+        timeout_s = self._get_call_timeout_s()
+        future = connection.start_call("SubmitBatch", batch.encode_request(), timeout_s)
+        return self._add_call(pending, connection, Call(future, now, indexes=[*batch.remaining]))
+
+    def _handle_response(
+        self, pending: Pending[Outcome], connection: Connection, call: Call, now: float
+    ) -> RetryAction | None:
+        if not isinstance(batch := pending.request, Batch) or isinstance(call.future, Future):
+            return super()._handle_response(pending, connection, call, now)
+        try:
+            response = proto.SubmitBatchResponse.FromString(get_response(call.future))
+        except grpc.RpcError as error:
+            if error.code() != grpc.StatusCode.UNIMPLEMENTED:
+                raise
+            connection.lacks_batches_until = now + _BATCH_PROBE_INTERVAL_S
+            batch.needs_split = True
+            return None
+        self._record_delay_estimate(connection, response.delay_estimate_ms)
+        needs_check = self._epochs.generation_check.needs_receipt_check
+        previous_count = len(batch.remaining)
+        action = batch.handle_response(call.indexes, response, needs_check)
+        # Refusals that have waited for the receipts beside them are not late.
+        return action if len(batch.remaining) == previous_count and not batch.needs_split else None
+
+    def _advance_request(self, pending: Pending[Outcome]) -> None:
+        batch = pending.request
+        if isinstance(batch, Batch) and batch.needs_split:
+            remaining, batch.remaining = batch.remaining, {}
+            self._finish_request(pending, batch.last_failure, time.monotonic())
+            for index, (transfer, _) in remaining.items():
+                request = Submission(self._epochs.membership, self._trusted, transfer)
+                self._start_request(
+                    Pending(index, request, pending.started_at, holds_capacity=False)
+                )
+        else:
+            super()._advance_request(pending)
+
     def _start_request(self, pending: Pending[Outcome]) -> None:
         with self._router.lock:
             self._router.record_submission()
@@ -59,6 +142,9 @@ class SubmitDispatcher(Dispatcher[Outcome]):
     def _finish_request(self, pending: Pending[Outcome], result: Outcome, now: float) -> None:
         self._release_request(pending)
         super()._finish_request(pending, result, now)
+        if batch := self._batches.pop(pending, None):
+            del self._results[pending.index]
+            self._results |= batch.outcomes | dict.fromkeys(batch.remaining, result)
 
     def _abandon_request(self, pending: Pending[Outcome]) -> None:
         self._release_request(pending)
@@ -70,7 +156,10 @@ class SubmitDispatcher(Dispatcher[Outcome]):
             self._leave_window(pending)
 
     def _observe_answer(self, connection: Connection, answer: proto.TransferResult) -> None:
-        position, estimate_s = self._connections.index(connection), answer.delay_estimate_ms / 1000
+        self._record_delay_estimate(connection, answer.delay_estimate_ms)
+
+    def _record_delay_estimate(self, connection: Connection, estimate_ms: int) -> None:
+        position, estimate_s = self._connections.index(connection), estimate_ms / 1000
         with self._router.lock:
             self._router.delay_estimates.record_estimate(time.monotonic(), position, estimate_s)
 

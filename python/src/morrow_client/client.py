@@ -10,13 +10,13 @@ from uuid import UUID
 
 from ._block_time import BlockTimeCache
 from ._connection import Connection, parse_target
-from ._dispatcher import Dispatcher
+from ._dispatcher import LookupDispatcher
 from ._encoding import StrPath, check_bytes, check_integer
 from ._epoch_proof import EpochProver
 from ._follower import Follower
 from ._membership import MAX_MEMBER_IDS, Membership
 from ._request_queue import MAX_PENDING_REQUESTS
-from ._requests import ReceiptLookup, Submission
+from ._requests import ReceiptLookup
 from ._router import Router
 from ._submit_dispatcher import SubmitDispatcher, get_attempt_timeout_s
 from ._tls_keys import check_key_types
@@ -27,6 +27,8 @@ from .network import Network
 from .nodes import Node, load_nodes
 from .outcome import Expired, Lookup, Outcome, Unknown, UnknownCause
 from .transfer import Transfer, check_transfer_id, generate_transfer_id
+
+_CLOSE_TIMEOUT_S = 1.0
 
 
 class Client:
@@ -85,9 +87,11 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Closes every connection."""
-        for connection in self._connections:
-            connection.close()
+        """Closes every connection. What takes over a second continues in the background."""
+        deadline = time.monotonic() + _CLOSE_TIMEOUT_S
+        for thread in [it for connection in self._connections for it in connection.close()]:
+            if thread.is_alive():
+                thread.join(max(0, deadline - time.monotonic()))
 
     def generate_id(self, key: SigningKey | None = None) -> UUID:
         """Returns a random id, created at the later of the local clock and verified block time.
@@ -109,7 +113,7 @@ class Client:
     def submit_all(
         self, transfers: Iterable[Transfer], *, timeout_s: float | None = None
     ) -> list[Outcome]:
-        """Submits up to 4,096 transfers at once, and returns one outcome each, in their order.
+        """Submits many transfers at once, and returns one outcome each, in their order.
 
         The log may order them differently. `timeout_s` applies to each transfer. If the client
         stops, the pending transfers end as `Unknown`, and later calls raise `StoppedError`.
@@ -121,14 +125,15 @@ class Client:
             self._router,
             _check_timeout(timeout_s),
             sheds_overload=self._sheds_overload,
+            trusted=self._trusted,
         )
         creation_times = []
 
-        def create_submission(transfer: Transfer) -> Submission:
+        def record_transfer(transfer: Transfer) -> Transfer:
             creation_times.append(transfer.fields.created_ms)
-            return Submission(self._membership, self._trusted, transfer)
+            return transfer
 
-        submissions = map(create_submission, transfers)
+        submissions = map(record_transfer, transfers)
         # A list cannot block, so a short one needs no second thread.
         is_short_list = isinstance(transfers, list) and len(transfers) <= MAX_PENDING_REQUESTS
         outcomes = dispatcher.run_requests(list(submissions) if is_short_list else submissions)
@@ -143,7 +148,7 @@ class Client:
     ) -> Lookup:
         """Looks up a transfer without submitting it. No single validator's denial is believed."""
         check_bytes("sender", sender, 32)
-        dispatcher = Dispatcher[Lookup](
+        dispatcher = LookupDispatcher(
             self._connections,
             self._epochs,
             "GetReceipt",

@@ -63,9 +63,12 @@ impl<C> Submitter<C> {
         if is_awaited == is_receipt {
             pending.other_holders.retain(|holder| *holder != from);
         }
+        self.links[from.as_usize()].is_behind = matches!(answer, Answer::Busy(BusyReason::Behind));
         if from == pending.preferred {
-            pending.can_return_to_preferred =
-                matches!(answer, Answer::Busy(BusyReason::Overloaded));
+            pending.can_return_to_preferred = matches!(
+                answer,
+                Answer::Busy(BusyReason::Overloaded | BusyReason::Behind)
+            );
         }
         match answer {
             Answer::Receipt(receipt) | Answer::Conflict(receipt) => {
@@ -77,7 +80,9 @@ impl<C> Submitter<C> {
                 }
                 self.handle_expired(now, from, tag, is_awaited);
             }
-            Answer::Busy(BusyReason::Overloaded) if !is_awaited && from == pending.preferred => {
+            Answer::Busy(BusyReason::Overloaded | BusyReason::Behind)
+                if !is_awaited && from == pending.preferred =>
+            {
                 self.statistics.busy_count += 1;
                 self.record_refusal(now, from, now);
                 self.links[from.as_usize()].queued_copies.insert(tag);

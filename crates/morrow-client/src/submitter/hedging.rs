@@ -22,8 +22,11 @@ impl<C> Submitter<C> {
             return;
         }
         let is_delayed = pending.failover_duration >= FAN_OUT_DELAY * self.get_delay_bound();
+        // A validator that is catching up has capacity for all of its bank's transfers soon afterwards.
+        let is_catching_up = (self.links.get(pending.preferred.as_usize()))
+            .is_some_and(|it| !it.is_ready || it.is_behind);
         if pending.can_return_to_preferred
-            && (is_delayed || !self.links[to.as_usize()].is_proven)
+            && (is_delayed || is_catching_up || !self.links[to.as_usize()].is_proven)
             && let Some(link) = self.links.get_mut(pending.preferred.as_usize())
             && link.is_responsive(now, self.config.silence_timeout)
             && (is_delayed || !link.is_failing(now, STALE_FACTOR * self.config.attempt_timeout))
@@ -54,7 +57,10 @@ impl<C> Submitter<C> {
                 .is_some_and(|it| it.can_return_to_preferred)
             {
                 let link = &self.links[to.as_usize()];
-                let is_open = self.is_usable(now, link) && link.is_ready && link.has_capacity(now);
+                let is_open = self.is_usable(now, link)
+                    && link.is_ready
+                    && !link.is_behind
+                    && link.has_capacity(now);
                 if !is_open || self.is_saturated(now) || !self.budgets.bulk.take_token() {
                     return;
                 }
@@ -90,11 +96,11 @@ impl<C> Submitter<C> {
         } else {
             (self.cursor, self.group) = (self.links[to.as_usize()].position + 1, None);
         }
-        self.links[to.as_usize()].pacer.record_send(now);
         pending.tried.insert(to);
         pending.add_other_holder(to);
         self.statistics.resend_count += 1;
         let transfer = pending.transfer.clone();
         self.outputs.push_back(Output::Send { to, tag, transfer });
+        self.record_send(now, tag, to);
     }
 }

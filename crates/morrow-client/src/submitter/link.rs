@@ -1,8 +1,10 @@
 //! What the client knows about one validator, and whether it may be sent a transfer.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use super::credit::Credit;
 use super::lag::PeakLag;
 use super::pacer::{Pacer, QueueState};
 
@@ -41,6 +43,8 @@ pub struct Link {
     /// The time of the latest message, or `None` while disconnected.
     pub last_received_at: Option<Duration>,
     pub is_ready: bool,
+    /// Its latest answer was `busy`, because it was catching up, and it has granted no credit since.
+    pub is_behind: bool,
     /// Attempts in the order sent, including obsolete ones.
     pub attempts: VecDeque<Attempt>,
     /// The number of attempts that are not obsolete.
@@ -71,6 +75,8 @@ pub struct Link {
     /// When transfers of its backlog were last resent, to compare it with other validators.
     compared_at: Duration,
     compared_count: u32,
+    pub credit: Arc<Credit>,
+    /// Reacts to `busy`, which is the only signal of a validator that grants no credit.
     pub pacer: Pacer,
     pub peak_lag: PeakLag,
     suspension: Option<Suspension>,
@@ -85,6 +91,7 @@ impl Link {
             position: 0,
             last_received_at: None,
             is_ready: true,
+            is_behind: false,
             attempts: VecDeque::new(),
             in_flight_count: 0,
             queued_copies: BTreeSet::new(),
@@ -101,6 +108,7 @@ impl Link {
             on_time_sent_at: Duration::ZERO,
             compared_at: Duration::ZERO,
             compared_count: 0,
+            credit: Arc::default(),
             pacer: Pacer::new(delay_bound),
             peak_lag: PeakLag::default(),
             suspension: None,
@@ -132,8 +140,18 @@ impl Link {
                 .is_some_and(|suspension| now >= suspension.until)
     }
 
+    /// A validator grants no credit while it catches up, and its refusals from that time show no rate.
+    pub fn record_credit(&mut self, bytes_per_second: u64, delay_bound: Duration) {
+        self.credit.set_rate(bytes_per_second);
+        let has_caught_up = bytes_per_second > 0 && std::mem::take(&mut self.is_behind);
+        if has_caught_up && !self.queued_copies.is_empty() {
+            self.pacer = Pacer::new(delay_bound);
+        }
+    }
+
     pub fn has_capacity(&self, now: Duration) -> bool {
-        self.pacer.get_queue_state(now) != QueueState::Full
+        self.credit.is_available(now)
+            && self.pacer.get_queue_state(now) != QueueState::Full
             && (!self.is_limited_to_probes
                 || (self.in_flight_count == 0 && now >= self.next_probe_at))
     }

@@ -8,6 +8,7 @@ mod answers;
 mod attribution;
 mod budget;
 mod config;
+mod credit;
 mod delay_estimate;
 mod hedging;
 mod lag;
@@ -51,6 +52,11 @@ pub enum Input {
     DelayEstimate {
         from: ValidatorIndex,
         estimate: Duration,
+    },
+    /// The transfer bytes that the stream may carry each second, or 0 for no stated limit.
+    Credit {
+        from: ValidatorIndex,
+        bytes_per_second: u64,
     },
     /// The stream failed, so its submissions will get no answer.
     Disconnected(ValidatorIndex),
@@ -254,6 +260,7 @@ impl<C> Submitter<C> {
                 &self.links[index.as_usize()],
             );
             (link.last_received_at, link.is_ready) = (source.last_received_at, source.is_ready);
+            link.credit = source.credit.clone();
         }
         sibling
     }
@@ -408,6 +415,7 @@ impl<C> Submitter<C> {
         match input {
             Input::Heartbeat { from, .. }
             | Input::DelayEstimate { from, .. }
+            | Input::Credit { from, .. }
             | Input::Disconnected(from)
             | Input::Answer { from, .. }
             | Input::Expiry { from, .. }
@@ -424,6 +432,13 @@ impl<C> Submitter<C> {
             }
             Input::DelayEstimate { from, estimate } => {
                 self.delay_estimates.record_estimate(from, estimate)
+            }
+            Input::Credit {
+                from,
+                bytes_per_second,
+            } => {
+                let delay_bound = self.get_delay_bound();
+                self.links[from.as_usize()].record_credit(bytes_per_second, delay_bound);
             }
             Input::Disconnected(validator) => {
                 self.delay_estimates.remove_estimate(validator);

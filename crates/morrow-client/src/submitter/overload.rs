@@ -200,6 +200,18 @@ impl<C> Submitter<C> {
         };
     }
 
+    /// Returns the newest waiting transfer while an overload is suspected. The older ones are then
+    /// either shed, or sent as soon as the burst has ended, so their wait delays no other transfer.
+    pub(super) fn choose_waiting_tag(&self, now: Duration, oldest_tag: u64) -> u64 {
+        let oldest = &self.pending[&oldest_tag];
+        let is_suspected = self.config.sheds_overload
+            && self.backlog.growth_period_count > 0
+            && now > oldest.submitted_at + self.get_backlog_period()
+            && oldest.other_holders.is_empty();
+        let newest_tag = self.waiting.last().filter(|_| is_suspected);
+        newest_tag.copied().unwrap_or(oldest_tag)
+    }
+
     /// Returns the latest submission time of the excess, during a lasting overload. Validators must
     /// still be full, or late refusals alone could keep the client shedding.
     fn get_excess_cutoff(&self, now: Duration) -> Option<Duration> {

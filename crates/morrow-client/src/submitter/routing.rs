@@ -22,6 +22,9 @@ const MIN_PROVEN_COUNT: usize = 4;
 /// preferred one.
 const PROBE_INTERVAL: u64 = 512;
 
+/// In units of Δ, how long unused credit lasts. A lane's bucket and its queue hold about as much.
+const CREDIT_BURST_PERIOD: u32 = 4;
+
 /// In units of Δ, the expected delay in a filling queue. The preferred validator's costs less,
 /// because a bank has more reason to trust it than one that has delivered nothing.
 const PREFERRED_QUEUE_COST: u32 = 1;
@@ -86,15 +89,16 @@ impl<C> Submitter<C> {
         self.is_usable(now, link) && link.is_ready && !link.is_suspended()
     }
 
-    /// Sends the first waiting transfer that a validator can take.
+    /// Sends the next waiting transfer that a validator can take.
     pub(super) fn send_next_waiting(&mut self, now: Duration) {
-        while let Some(&tag) = self.waiting.first() {
-            if self.is_excess(now, tag) {
-                return self.shed_transfer(tag);
+        while let Some(&oldest_tag) = self.waiting.first() {
+            if self.is_excess(now, oldest_tag) {
+                return self.shed_transfer(oldest_tag);
             }
             if self.is_blocked {
                 return;
             }
+            let tag = self.choose_waiting_tag(now, oldest_tag);
             let pending = &self.pending[&tag];
             if let Some(validator) = self.choose_validator(now, tag, pending) {
                 // A ceiling rises within a round trip. Asking a validator that has left this
@@ -105,7 +109,7 @@ impl<C> Submitter<C> {
                     self.is_blocked = true;
                     return;
                 }
-                self.waiting.pop_first();
+                self.waiting.remove(&tag);
                 return self.send(now, tag, validator);
             }
             if self
@@ -113,10 +117,10 @@ impl<C> Submitter<C> {
                 .is_none()
             {
                 self.is_blocked = true;
-                return self.record_blocked_transfer(now, tag);
+                return self.record_blocked_transfer(now, oldest_tag);
             }
             // Only this transfer is blocked: every available validator has said that it expired.
-            self.waiting.pop_first();
+            self.waiting.remove(&tag);
             self.delayed
                 .insert((now + self.config.attempt_timeout, tag));
         }
@@ -300,7 +304,6 @@ impl<C> Submitter<C> {
         });
         let link = &mut self.links[to.as_usize()];
         link.in_flight_count += 1;
-        link.pacer.record_send(now);
         link.attempts.push_back(Attempt {
             tag,
             number: pending.attempt_count,
@@ -311,9 +314,21 @@ impl<C> Submitter<C> {
             tag,
             transfer: pending.transfer.clone(),
         });
+        self.record_send(now, tag, to);
         if !is_preferred {
             self.advance_cursor(now, tag, to);
             self.hedge_attempt(now, tag, to);
+        }
+    }
+
+    /// Charges a transmission of `tag` to the limits of `to`. An expired id takes nothing from a lane.
+    pub(super) fn record_send(&mut self, now: Duration, tag: u64, to: ValidatorIndex) {
+        let burst_period = CREDIT_BURST_PERIOD * self.get_delay_bound();
+        let (pending, link) = (&self.pending[&tag], &mut self.links[to.as_usize()]);
+        link.pacer.record_send(now);
+        if pending.expired_by.is_empty() && now < pending.expires_at {
+            let byte_count = pending.transfer.to_ref().as_bytes().len();
+            link.credit.spend_bytes(now, burst_period, byte_count);
         }
     }
 

@@ -70,6 +70,7 @@ impl AttemptLog {
             | Input::DelayEstimate { .. }
             | Input::Disconnected(_)
             | Input::Epoch(_)
+            | Input::Credit { .. }
             | Input::Tick => {}
         }
     }

@@ -226,6 +226,10 @@ impl SubmitStream {
                     let estimate = Duration::from_millis(heartbeat.delay_estimate_ms.into());
                     vec![
                         input,
+                        Input::Credit {
+                            from: self.validator,
+                            bytes_per_second: heartbeat.credit_bytes_per_second,
+                        },
                         Input::DelayEstimate {
                             from: self.validator,
                             estimate,

@@ -99,6 +99,8 @@ impl<C> SubmitterGroup<C> {
                     );
                 }
             }
+            // The members share the template's credit.
+            Input::Credit { .. } => self.template.handle(now, input),
             Input::Heartbeat { .. }
             | Input::DelayEstimate { .. }
             | Input::Epoch(_)

@@ -185,3 +185,22 @@ fn clients_fail_over_in_different_orders() {
     }
     assert!(first_counts.iter().all(|count| *count <= 8));
 }
+
+/// A hidden block leaves an honest validator behind for a moment.
+#[test]
+fn transfers_return_to_the_own_validator_once_it_has_caught_up() {
+    for (behavior, stride) in iter_cases() {
+        let mut model = create_model(behavior, stride);
+        model.grants_credit = true;
+        model.run_load_ms(2100, 2000, |_| 0);
+        model.behaviors[0] = Behavior::Behind;
+        model.run_load_ms(300, 2000, |_| 0);
+        model.behaviors[0] = Behavior::Honest;
+        model.run_load(6, 2000, |_| 0);
+        model.finish();
+        assert!(
+            model.get_latency_ms(0, 1.0) <= FAULT_FREE_MS,
+            "{behavior:?}, stride {stride}"
+        );
+    }
+}

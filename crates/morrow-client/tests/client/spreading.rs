@@ -378,3 +378,26 @@ fn spread_transfers_share_messages() {
     model.finish();
     assert!(model.message_count < model.submitted_count / 5);
 }
+
+#[test]
+fn overload_with_credit_needs_no_refusal_and_delays_no_receipt() {
+    for factor in [2, 10] {
+        let mut model = create_model(16);
+        model.grants_credit = true;
+        model.run_load(20, factor * 16 * LANE_RATE, |_| 0);
+        assert!(model.finish().busy_count < model.latencies_ms.len() as u64 / 100);
+        assert!(model.latencies_ms.len() as u64 >= 20 * 16 * LANE_RATE * 9 / 10);
+        assert!(model.get_latency_ms(0, 0.99) <= 3000, "factor={factor}");
+    }
+}
+
+#[test]
+fn unlimited_credit_of_censors_attracts_no_transfer() {
+    let mut model = create_model(150);
+    model.grants_credit = true;
+    model.behaviors[1..50].fill(Behavior::Censor);
+    model.run_load(20, BANK_RATE, |_| 0);
+    model.finish();
+    assert!(model.refusals_ms.is_empty());
+    assert!(model.get_latency_ms(5, 0.99) <= FAULT_FREE_MS + 100);
+}

@@ -15,6 +15,14 @@ pub struct LaneCredit {
 }
 
 impl LaneCredit {
+    /// Returns the bytes per second to grant to all clients together. That rate would bring the queue to
+    /// half of its limit in half a second, and so leaves the lane a demand by which it can grow.
+    pub fn get_client_rate(&self) -> u64 {
+        (self.bytes_per_second + self.max_queued_bytes)
+            .saturating_sub(2 * self.queued_bytes)
+            .max(self.bytes_per_second / 2)
+    }
+
     /// Returns the bytes that clients can add at once without a refusal.
     pub fn get_free_bytes(&self) -> u64 {
         self.max_queued_bytes.saturating_sub(self.queued_bytes)

@@ -25,10 +25,11 @@ mod submit_stream;
 mod tls;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
-use morrow_api::{Answer, ClaimSigner};
+use morrow_api::{Answer, ClaimSigner, CreditDivider};
 use morrow_core::Ticket;
 use morrow_types::{Height, Network, Transfer};
 use prometheus::IntCounter;
@@ -48,6 +49,7 @@ pub use self::router::{Reply, ReplySender};
 use crate::Setup;
 use crate::descriptors::get_max_client_connections;
 use crate::driver::InputSender;
+use crate::lock::Mutex;
 use crate::metrics::Metrics;
 use crate::peer::{PeerRoster, Wakeup};
 use crate::snapshot::SnapshotCell;
@@ -76,6 +78,8 @@ struct Api {
     submissions: Sender<Vec<(Ticket, Transfer)>>,
     wakeup: Arc<Wakeup>,
     router: Arc<Router>,
+    credit: Mutex<CreditDivider>,
+    started_at: Instant,
     inputs: InputSender,
     lookups: Lookups,
     blocks: Arc<BlockSource>,
@@ -149,6 +153,8 @@ pub fn spawn_api(
         submissions,
         wakeup: parts.wakeup,
         router,
+        credit: Mutex::default(),
+        started_at: Instant::now(),
         releases: setup.releases.clone(),
         results: ResultCounters::new(&metrics),
         metrics,

@@ -77,6 +77,13 @@ impl Validator for ReadOnlyService {
         Err(Status::unimplemented(SUBMISSION_ERROR))
     }
 
+    async fn submit_batch(
+        &self,
+        _: Request<proto::SubmitBatchRequest>,
+    ) -> RpcResult<proto::SubmitBatchResponse> {
+        Err(Status::unimplemented(SUBMISSION_ERROR))
+    }
+
     async fn submit_stream(
         &self,
         _: Request<Streaming<proto::SubmitStreamRequest>>,

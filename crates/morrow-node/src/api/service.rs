@@ -6,7 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use morrow_api::proto::validator_server::Validator;
-use morrow_api::{Answer, BusyReason, Claim, ExpiryKey, STATUS_NONCE_BYTES, proto};
+use morrow_api::{
+    Answer, BusyReason, Claim, ExpiryKey, MAX_BATCH_TRANSFERS, STATUS_NONCE_BYTES,
+    encode_batch_response, proto,
+};
 use morrow_types::{Height, encode};
 use tokio::sync::oneshot;
 use tonic::{Request, Response, Status, Streaming};
@@ -18,7 +21,7 @@ use super::listing::list_transfers;
 use super::lookup::{Lookups, Query};
 use super::membership::encode_ids;
 use super::session::{Results, Session};
-use super::submit_stream::SubmitStream;
+use super::submit_stream::{SubmitStream, encode_messages};
 
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HANDOVER_POLL_COUNT: usize = 40;
@@ -48,6 +51,40 @@ impl Validator for Service {
         Ok(Response::new(proto::TransferResult {
             delay_estimate_ms: self.0.snapshot.get().status.delay_estimate_ms as u32,
             ..self.0.create_signer().encode_result(answer, key)
+        }))
+    }
+
+    async fn submit_batch(
+        &self,
+        request: Request<proto::SubmitBatchRequest>,
+    ) -> RpcResult<proto::SubmitBatchResponse> {
+        let client = get_client(&request)?;
+        let mut reservation = client.memory.reserve(0)?;
+        let mut session = Session::new(self.0.clone(), client)?;
+        let transfers = request.into_inner().transfers;
+        if transfers.len() > MAX_BATCH_TRANSFERS {
+            return Err(Status::invalid_argument(format!(
+                "the batch has {} transfers, expected at most {MAX_BATCH_TRANSFERS}",
+                transfers.len()
+            )));
+        }
+        let mut held_bytes = transfers.len() * size_of::<proto::TaggedResult>();
+        let submissions = (0..)
+            .zip(transfers)
+            .map(|(tag, transfer)| proto::Submission { tag, transfer });
+        let mut messages = encode_messages(&self.0, session.submit(submissions.collect()));
+        while session.has_pending() {
+            reservation.grow_to(held_bytes)?;
+            let new_messages = encode_messages(&self.0, session.receive_results().await);
+            held_bytes += new_messages
+                .iter()
+                .map(|it| it.get_encoded_length())
+                .sum::<usize>();
+            messages.extend(new_messages);
+        }
+        Ok(Response::new(proto::SubmitBatchResponse {
+            delay_estimate_ms: self.0.snapshot.get().status.delay_estimate_ms as u32,
+            ..encode_batch_response(messages)
         }))
     }
 

@@ -1,10 +1,11 @@
 //! The submissions of one stream or unary call, from admission to their results.
 
+use std::ops::DerefMut;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use morrow_api::{Answer, BusyReason, ExpiryKey, OrderedSubmission, proto};
+use morrow_api::{Answer, BusyReason, CreditDivider, ExpiryKey, OrderedSubmission, proto};
 use morrow_core::Refusal;
 use morrow_types::{DurableBlock, Transfer, TransferError};
 use slab::Slab;
@@ -65,13 +66,30 @@ impl Session {
         !self.pending.is_empty()
     }
 
+    /// Returns the transfer bytes that the session may submit each second.
+    pub fn get_credit(&self) -> u64 {
+        let lane_rate = self.api.snapshot.get().status.credit.get_client_rate();
+        let is_own_bank = self.is_own_bank();
+        (self.lock_credit()).get_credit(self.id, is_own_bank, lane_rate)
+    }
+
+    fn is_own_bank(&self) -> bool {
+        (self.api.authenticator).is_client_of(self.client.index, self.api.own_sender.member)
+    }
+
+    fn lock_credit(&self) -> impl DerefMut<Target = CreditDivider> {
+        let mut divider = self.api.credit.lock();
+        divider.advance_time(self.api.started_at.elapsed());
+        divider
+    }
+
     /// Passes `submissions` to the machine, and returns the results that are known at once.
     pub fn submit(&mut self, submissions: Vec<proto::Submission>) -> Results {
         let (mut results, received_at) = (Results::default(), Instant::now());
         let (admitted_count, mut buffer) = self.admit_submissions(&submissions).unwrap_or_default();
         let (admitted, refused) = submissions.split_at(admitted_count);
-        let is_own_bank =
-            (self.api.authenticator).is_client_of(self.client.index, self.api.own_sender.member);
+        let is_own_bank = self.is_own_bank();
+        (self.lock_credit()).record_bytes(self.id, is_own_bank, buffer.len());
         let mut tickets = Vec::with_capacity(admitted_count);
         for proto::Submission { tag, transfer } in admitted {
             match Transfer::decode(buffer.split_to(transfer.len())) {

@@ -40,7 +40,7 @@ impl SubmitStream {
     /// The stream starts with a heartbeat, and ends once the client has closed its side and has
     /// every result. It must be polled continuously, because an unsent receipt holds its block.
     pub fn into_responses(self) -> BoxStream<'static, Result<proto::SubmitStreamResponse, Status>> {
-        let first = stream::iter([Ok(create_heartbeat(&self.api))]);
+        let first = stream::iter([Ok(create_heartbeat(&self.api, &self.session))]);
         let groups = stream::try_unfold(self, async |mut this| {
             if !this.has_more_requests && !this.session.has_pending() {
                 return Ok::<_, Status>(None);
@@ -56,7 +56,7 @@ impl SubmitStream {
         tokio::task::coop::consume_budget().await;
         Ok(tokio::select! {
             biased;
-            _ = self.heartbeats.tick() => vec![create_heartbeat(&self.api)],
+            _ = self.heartbeats.tick() => vec![create_heartbeat(&self.api, &self.session)],
             results = self.session.receive_results() => encode_messages(&self.api, results),
             request = self.requests.message(), if self.has_more_requests => {
                 let request = request?;
@@ -68,8 +68,9 @@ impl SubmitStream {
     }
 }
 
-fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
+fn create_heartbeat(api: &Api, session: &Session) -> proto::SubmitStreamResponse {
     let heartbeat = proto::Heartbeat {
+        credit_bytes_per_second: session.get_credit(),
         epoch: api.snapshot.get().status.epoch,
         network_id: Bytes::copy_from_slice(&api.network.id.0),
         generation: Bytes::copy_from_slice(&api.network.generation.0),
@@ -80,7 +81,7 @@ fn create_heartbeat(api: &Api) -> proto::SubmitStreamResponse {
     heartbeat.into()
 }
 
-fn encode_messages(api: &Api, results: Results) -> Vec<proto::SubmitStreamResponse> {
+pub fn encode_messages(api: &Api, results: Results) -> Vec<proto::SubmitStreamResponse> {
     let blocks = results.blocks.into_iter();
     let receipts = blocks.flat_map(|(block, ordered)| encode_block_receipts(&block, ordered));
     let answers = api

@@ -1,7 +1,5 @@
 //! Samples the validators' disks and statuses for the checkers and the report.
 
-use std::time::Duration;
-
 use super::World;
 use super::lanes::index_by_lane;
 use crate::check::Observation;
@@ -13,10 +11,7 @@ impl World<'_, '_> {
         let honest_count = self.list_honest_members().len();
         let observations = self.observe_validators();
         for Observation { status, .. } in &observations {
-            self.announce_delay_estimate(
-                status.index.to_address(),
-                Duration::from_millis(status.delay_estimate_ms),
-            );
+            self.announce_status(status);
         }
         let checkers = &mut self.checkers;
         let is_stable = checkers.views.first_stable_view.is_some();

@@ -412,6 +412,60 @@ class CertifiedHeader(_message.Message):
 Global___CertifiedHeader: _TypeAlias = CertifiedHeader  # noqa: Y015
 
 @_typing.final
+class SubmitBatchRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TRANSFERS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def transfers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
+        """Signed transfers in their canonical encoding."""
+
+    def __init__(
+        self,
+        *,
+        transfers: _abc.Iterable[_builtins.bytes] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["transfers", b"transfers"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SubmitBatchRequest: _TypeAlias = SubmitBatchRequest  # noqa: Y015
+
+@_typing.final
+class SubmitBatchResponse(_message.Message):
+    """One result for each transfer, whose index in the request is its tag. A result that does not fit
+    the response is replaced by `busy`.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    BLOCKS_FIELD_NUMBER: _builtins.int
+    RESULTS_FIELD_NUMBER: _builtins.int
+    DELAY_ESTIMATE_MS_FIELD_NUMBER: _builtins.int
+    delay_estimate_ms: _builtins.int
+    """As in Heartbeat."""
+    @_builtins.property
+    def blocks(self) -> _containers.RepeatedCompositeFieldContainer[Global___BlockReceipts]: ...
+    @_builtins.property
+    def results(self) -> _containers.RepeatedCompositeFieldContainer[Global___TaggedResults]: ...
+    def __init__(
+        self,
+        *,
+        blocks: _abc.Iterable[Global___BlockReceipts] | None = ...,
+        results: _abc.Iterable[Global___TaggedResults] | None = ...,
+        delay_estimate_ms: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["blocks", b"blocks", "delay_estimate_ms", b"delay_estimate_ms", "results", b"results"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SubmitBatchResponse: _TypeAlias = SubmitBatchResponse  # noqa: Y015
+
+@_typing.final
 class SubmitStreamRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -503,6 +557,7 @@ class Heartbeat(_message.Message):
     EPOCH_FIELD_NUMBER: _builtins.int
     GENERATION_FIELD_NUMBER: _builtins.int
     DELAY_ESTIMATE_MS_FIELD_NUMBER: _builtins.int
+    CREDIT_BYTES_PER_SECOND_FIELD_NUMBER: _builtins.int
     network_id: _builtins.bytes
     """The genesis digest."""
     validator_index: _builtins.int
@@ -517,6 +572,10 @@ class Heartbeat(_message.Message):
     """What replaces the delay bound in the validator's timeouts, or 0 if it does not measure that. A
     receipt takes up to a block interval and eight such delays. Use the median of the validators.
     """
+    credit_bytes_per_second: _builtins.int
+    """The transfer bytes that this stream may send each second, or 0 if the validator states no limit.
+    More gets `busy`. It is only a cap: a hostile validator can grant any amount and order nothing.
+    """
     def __init__(
         self,
         *,
@@ -526,10 +585,11 @@ class Heartbeat(_message.Message):
         epoch: _builtins.int = ...,
         generation: _builtins.bytes = ...,
         delay_estimate_ms: _builtins.int = ...,
+        credit_bytes_per_second: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["delay_estimate_ms", b"delay_estimate_ms", "epoch", b"epoch", "generation", b"generation", "is_ready", b"is_ready", "network_id", b"network_id", "validator_index", b"validator_index"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["credit_bytes_per_second", b"credit_bytes_per_second", "delay_estimate_ms", b"delay_estimate_ms", "epoch", b"epoch", "generation", b"generation", "is_ready", b"is_ready", "network_id", b"network_id", "validator_index", b"validator_index"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

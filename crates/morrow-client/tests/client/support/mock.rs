@@ -208,6 +208,9 @@ impl MockValidator {
         match self.behavior {
             Behavior::Lagging => None,
             Behavior::Abandoned { .. } => log.previous_handover.as_ref(),
+            Behavior::AbandonedReceipts if log.network.generation == log.network.id => {
+                log.previous_handover.as_ref()
+            }
             Behavior::AbandonedReceipts => log.previous_handover.as_ref().or(log.handover.as_ref()),
             _ => log.handover.as_ref(),
         }
@@ -234,6 +237,7 @@ impl MockValidator {
         let ClaimSigner { network, epoch, .. } = self.create_signer();
         proto::Heartbeat {
             delay_estimate_ms: 0,
+            credit_bytes_per_second: 0,
             epoch,
             generation: network.generation.0.to_vec().into(),
             network_id: network.id.0.to_vec().into(),
@@ -469,6 +473,13 @@ impl Validator for MockValidator {
         &self,
         _: Request<proto::SubmitRequest>,
     ) -> Result<Response<proto::TransferResult>, Status> {
+        Err(Status::unimplemented("the client submits on a stream"))
+    }
+
+    async fn submit_batch(
+        &self,
+        _: Request<proto::SubmitBatchRequest>,
+    ) -> Result<Response<proto::SubmitBatchResponse>, Status> {
         Err(Status::unimplemented("the client submits on a stream"))
     }
 

@@ -13,6 +13,7 @@ use morrow_types::{Parameters, Transfer, ValidatorIndex, ValidatorSet};
 
 use super::{START_UNIX_MS, TestLog, create_fields};
 
+const TRANSFER_BYTES: u64 = 164;
 const STEP_MS: u64 = 10;
 const ROUND_TRIP_MS: u64 = 40;
 /// From a block's cut to its receipts.
@@ -60,6 +61,8 @@ pub enum Behavior {
     /// It refuses new submissions and drops those that it has admitted.
     BusyCensor,
     AlwaysBusy,
+    /// It refuses new submissions because it is catching up.
+    Behind,
     FalseExpired,
     FalseInvalid,
 }
@@ -88,6 +91,8 @@ pub struct Model {
     pub lane_rate: u64,
     /// How much later than at once a full lane answers `busy`.
     pub refusal_delay_ms: u64,
+    /// Whether honest validators grant their lane's rate as credit, and hostile ones the maximum.
+    pub grants_credit: bool,
     pub commit_ms: u64,
     /// Whether a block is cut at the start of this second.
     pub has_block: fn(u64) -> bool,
@@ -142,6 +147,7 @@ impl Model {
             refusals_ms: Vec::new(),
             duplicate_count: 0,
             refusal_delay_ms: 0,
+            grants_credit: false,
             commit_ms: COMMIT_MS,
             relays: BTreeMap::new(),
             has_block: |_| true,
@@ -220,6 +226,20 @@ impl Model {
     fn step(&mut self) {
         let now = self.get_now();
         for (from, behavior) in self.log.network.iter_validators().zip(&self.behaviors) {
+            if self.grants_credit {
+                let bytes_per_second = match behavior {
+                    Behavior::Honest => self.lane_rate.saturating_mul(TRANSFER_BYTES),
+                    Behavior::Behind => 0,
+                    _ => u64::MAX,
+                };
+                (self.submitter).handle(
+                    now,
+                    Input::Credit {
+                        from,
+                        bytes_per_second,
+                    },
+                );
+            }
             match behavior {
                 Behavior::Crashed => self.submitter.handle(now, Input::Disconnected(from)),
                 Behavior::Flapping if self.now_ms.is_multiple_of(1500) => {
@@ -322,6 +342,7 @@ impl Model {
             }
             Behavior::Relaying => return self.relays.entry(tag).or_default().push(from),
             Behavior::Omitted => return lane.push_back((self.now_ms, tag, transfer)),
+            Behavior::Behind => Answer::Busy(BusyReason::Behind),
             Behavior::FalseExpired => Answer::Expired,
             Behavior::FalseInvalid => Answer::Invalid("bad signature".to_owned()),
             Behavior::SlowLane => {

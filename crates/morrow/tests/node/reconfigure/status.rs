@@ -61,6 +61,13 @@ impl Validator for FalseHeightApi {
     ) -> Result<Response<proto::TransferResult>> {
         Err(Status::unimplemented("Submit"))
     }
+
+    async fn submit_batch(
+        &self,
+        _: Request<proto::SubmitBatchRequest>,
+    ) -> Result<Response<proto::SubmitBatchResponse>> {
+        Err(Status::unimplemented("Submit"))
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -140,4 +140,11 @@ impl Validator for HostileApi {
     ) -> Result<Response<proto::TransferResult>> {
         Err(Status::unimplemented("the client submits on a stream"))
     }
+
+    async fn submit_batch(
+        &self,
+        _: Request<proto::SubmitBatchRequest>,
+    ) -> Result<Response<proto::SubmitBatchResponse>> {
+        Err(Status::unimplemented("the client submits on a stream"))
+    }
 }
