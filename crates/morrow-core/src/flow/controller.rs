@@ -157,15 +157,22 @@ mod tests {
             Self { io, controller }
         }
 
-        /// Returns the network's rate after `duration_ms` in which the peers repeat `grants`.
+        /// Returns the network's rate after `duration_ms` in which the peers repeat `grants`, and a
+        /// block becomes durable every 100 ms, with a lag of `lag_ms`.
         fn run_for(&mut self, duration_ms: u64, lag_ms: u64, grants: &[u32]) -> usize {
-            let signals = LoadSignals {
+            let lags_ms = (0..duration_ms / 50).map(|step| lag_ms + 1 - step % 2);
+            self.apply_lags(lags_ms, grants)
+        }
+
+        /// Updates the controller every 50 ms, once with each of `lags_ms`.
+        fn apply_lags(&mut self, lags_ms: impl Iterator<Item = u64>, grants: &[u32]) -> usize {
+            let mut signals = LoadSignals {
                 throughput: THROUGHPUT,
-                durability_lag: Duration::from_millis(lag_ms),
                 ..LoadSignals::default()
             };
             let mut network_rate = 0;
-            for _ in 0..duration_ms / 50 {
+            for lag_ms in lags_ms {
+                signals.durability_lag = Duration::from_millis(lag_ms);
                 self.io.now += Duration::from_millis(50);
                 for (peer, rate) in (1..).zip(grants) {
                     (self.controller).receive_credit(&self.io, ValidatorIndex(peer), *rate);
@@ -185,13 +192,19 @@ mod tests {
     }
 
     #[test]
-    fn stall_without_a_backlog_keeps_the_whole_budget() {
+    fn stall_keeps_the_whole_budget_whatever_is_granted() {
+        let lags_ms = (0..20_000).step_by(50).chain([15_000, 9000, 2000, 0]);
+        assert_eq!(Fixture::new().apply_lags(lags_ms, &[0]), DATA_BUDGET);
+    }
+
+    #[test]
+    fn lag_without_a_grant_keeps_the_whole_budget() {
         assert_eq!(Fixture::new().run_for(10_000, 20_000, &[]), DATA_BUDGET);
     }
 
     #[test]
     fn high_grant_does_not_hide_the_grant_of_a_needed_validator() {
-        let rate = Fixture::new().run_for(100, 2000, &[u32::MAX, 5_000_000]);
+        let rate = Fixture::new().run_for(600, 2000, &[u32::MAX, 5_000_000]);
         assert_eq!(rate, 3_000_000);
     }
 
@@ -207,7 +220,7 @@ mod tests {
     #[test]
     fn rate_stays_near_the_grant_after_a_backlog_and_then_returns_to_the_budget() {
         let mut fixture = Fixture::new();
-        fixture.run_for(100, 2000, &[5_000_000]);
+        fixture.run_for(600, 2000, &[5_000_000]);
         assert!((4_500_000..5_000_000).contains(&fixture.run_for(1000, 0, &[])));
         assert_eq!(fixture.run_for(7000, 0, &[]), DATA_BUDGET);
     }

@@ -1,9 +1,9 @@
 //! The rate of all lanes together, from the credit of validators that have a backlog.
 //!
 //! Every validator grants the whole data budget by default, so a healthy network exchanges no
-//! credit. One that is late in sequencing a final block broadcasts its measured throughput as
-//! a *grant*. A grant binds only while a block is late in becoming durable, which f validators
-//! cannot cause. The lowest one then counts, so that no high grant can hide it.
+//! credit. One that is late in sequencing a final block broadcasts its measured throughput as a
+//! *grant*. A grant binds only while successive blocks are late in becoming durable, which f
+//! validators cannot cause. The lowest one then counts, so that no high grant can hide it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +25,17 @@ struct Grant {
     expires_at: Duration,
 }
 
+/// The state of the oldest block that is final and not durable.
+#[derive(Clone, Copy)]
+enum Lateness {
+    OnTime,
+    /// One block has waited for this long. After a pause or an outage the throughput shows only the
+    /// earlier demand, so this is no sign of a lack of capacity.
+    Stalled(Duration),
+    /// A late block became durable at this time, and all blocks since then have been late too.
+    Queued(Duration),
+}
+
 /// A series of late blocks.
 #[derive(Clone, Copy)]
 struct Backlog {
@@ -41,6 +52,7 @@ pub(super) struct NetworkCredit {
     data_budget: usize,
     grants: BTreeMap<ValidatorIndex, Grant>,
     next_grant_at: Duration,
+    lateness: Lateness,
     backlog: Option<Backlog>,
     updated_at: Duration,
 }
@@ -56,6 +68,7 @@ impl NetworkCredit {
             data_budget,
             grants: BTreeMap::new(),
             next_grant_at: Duration::ZERO,
+            lateness: Lateness::OnTime,
             backlog: None,
             updated_at: io.now,
         }
@@ -81,8 +94,17 @@ impl NetworkCredit {
         }
         self.grants.retain(|_, grant| io.now < grant.expires_at);
         let elapsed = io.now - std::mem::replace(&mut self.updated_at, io.now);
+        let lag = signals.durability_lag;
+        self.lateness = match self.lateness {
+            _ if lag <= max_lag * 3 / 4 => Lateness::OnTime,
+            Lateness::Stalled(previous_lag) if lag < previous_lag => Lateness::Queued(io.now),
+            Lateness::OnTime | Lateness::Stalled(_) => Lateness::Stalled(lag),
+            queued => queued,
+        };
+        let has_queue =
+            matches!(self.lateness, Lateness::Queued(since) if io.now >= since + max_lag / 2);
         match self.grants.values().map(|grant| grant.rate).min() {
-            Some(rate) if signals.durability_lag > max_lag => {
+            Some(rate) if has_queue && lag > max_lag => {
                 self.apply_grant(io, signals, max_lag, rate);
                 // Up to a third of the rate is left for the backlog.
                 scale_cost(self.rate, max_lag, signals.durability_lag)

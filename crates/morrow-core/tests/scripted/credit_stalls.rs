@@ -42,8 +42,7 @@ fn stall_without_a_grant_keeps_the_data_budget() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_one_grant_during_a_stall_keeps_half_of_the_data_budget() {
+fn one_grant_during_a_stall_keeps_half_of_the_data_budget() {
     let percent = measure_credit_after_stall(Some(0));
-    assert!(percent >= 50, "known issue: percent={percent}");
+    assert!(percent >= 50, "percent={percent}");
 }

@@ -159,8 +159,9 @@ fn validator_says_that_it_is_too_slow_while_blocks_wait_for_storage() {
 }
 
 /// Returns the bytes that a validator holds after every other lane has sent it `batch_count` batches.
-fn measure_live_data(missing_block_count: u64, batch_count: u64) -> usize {
+fn measure_live_data(data_budget: u64, missing_block_count: u64, batch_count: u64) -> usize {
     let mut cluster = Cluster::new(31, Parameters::default());
+    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(data_budget);
     cluster.start(0);
     let subject = Subject::Stored {
         height: Height(missing_block_count),
@@ -183,14 +184,22 @@ fn measure_live_data(missing_block_count: u64, batch_count: u64) -> usize {
 
 #[test]
 fn validator_that_is_catching_up_holds_little_live_data() {
-    assert_eq!(measure_live_data(20, 4) >> 20, 32);
+    assert_eq!(measure_live_data(DEFAULT_DATA_BUDGET, 20, 4) >> 20, 32);
 }
 
 #[test]
 fn validator_that_is_a_few_blocks_behind_keeps_live_data_within_the_pool() {
     // A lane's share of 160 MiB ends in its eleventh batch.
     assert_eq!(
-        measure_live_data(12, 14),
+        measure_live_data(DEFAULT_DATA_BUDGET, 12, 14),
         30 * 11 * 123 * MAX_TRANSFER_BYTES
+    );
+}
+
+#[test]
+fn pool_grows_with_the_data_budget() {
+    assert_eq!(
+        measure_live_data(DEFAULT_DATA_BUDGET / 2 * 3, 12, 20),
+        30 * 16 * 123 * MAX_TRANSFER_BYTES
     );
 }
