@@ -61,7 +61,7 @@ fn conflict_with_an_attempt_is_pending() {
     let _attempt = gateway.client.start_request(PAYMENT, &format_payment(1));
     gateway.client.wait_for_lookup("r1", 202);
     let conflict = gateway.client.pay_reference("r1", 2).1;
-    assert_eq!(conflict["reference_status"], "pending");
+    assert_eq!(conflict["reference_status"], "pending", "{conflict}");
     assert_eq!(conflict["differing_fields"], json!(["amount"]));
 }
 
