@@ -12,7 +12,7 @@ from devnet import BINARY, Devnet, find_base_port, run_morrow, wait_until
 
 
 class GatewayPair:
-    def __init__(self, devnet: Devnet) -> None:
+    def __init__(self, devnet: Devnet, *keygen_flags: str) -> None:
         self.devnet = devnet
         self.directory = devnet.directory / f"bank-{secrets.token_hex(4)}"
         self.directory.mkdir()
@@ -22,7 +22,9 @@ class GatewayPair:
         self.token_path.write_text(self.token)
         self.key_path = self.directory / "0/bank.key"
         genesis_path = devnet.directory / "genesis.json"
-        key = run_morrow("keygen", "--output", self.key_path, "--genesis", genesis_path, "--json")
+        key = run_morrow(
+            "keygen", "--output", self.key_path, "--genesis", genesis_path, "--json", *keygen_flags
+        )
         self.sender: str = json.loads(key)["public_key"]
         shutil.copytree(self.directory / "0", self.directory / "1")
         base_port = find_base_port()
@@ -47,20 +49,22 @@ class GatewayPair:
             process.kill()
 
     def read_transfers(self) -> list[dict[str, Any]]:
-        """Returns the key's transfers. Another key's payment marks the end of the log."""
+        return [transfer for transfer in self.read_log() if transfer["sender"] == self.sender]
+
+    def read_log(self) -> list[dict[str, Any]]:
+        """Returns every transfer. Another key's payment marks the end of the log."""
         key_path = self.directory / f"{secrets.token_hex(4)}.key"
         receiver = run_morrow("keygen", "--output", key_path).strip()
         flags = [f"--directory={self.devnet.directory}", "--json"]
         payment = ["--reference=marker", f"--receiver={receiver}", "--amount=1", "--currency=EUR"]
         height = json.loads(run_morrow("submit", "--key", key_path, *payment, *flags))["height"]
         lines = run_morrow("follow", f"--to-height={height}", *flags).splitlines()
-        transfers = (transfer for line in lines for transfer in json.loads(line)["transfers"])
-        return [transfer for transfer in transfers if transfer["sender"] == self.sender]
+        return [transfer for line in lines for transfer in json.loads(line)["transfers"]]
 
 
 @contextmanager
-def create_gateway_pair(devnet: Devnet) -> Iterator[GatewayPair]:
-    pair = GatewayPair(devnet)
+def create_gateway_pair(devnet: Devnet, *keygen_flags: str) -> Iterator[GatewayPair]:
+    pair = GatewayPair(devnet, *keygen_flags)
     try:
         yield pair
     finally:

@@ -56,7 +56,9 @@ fn second_state_file_pays_nothing_again() {
 
 #[test]
 fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
-    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    // Without a quorum, a file is sent only within ten delay bounds of the last block.
+    let mut network =
+        TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
     let account = Account::generate_before_slot_end(&network, "bank");
     let (command, slot_end_ms) = (
         account.write_rows(&network, 1..=20),
