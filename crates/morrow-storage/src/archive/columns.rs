@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use morrow_types::TransferList;
 
-/// See journal/archive-store.md for the sizes and times of other levels.
+/// Most bytes are signatures, keys and ids, which no level compresses.
 const COMPRESSION_LEVEL: i32 = 1;
 const ID_BYTES: usize = 16;
 const ACCOUNT_BYTES: usize = 32;
@@ -38,12 +38,12 @@ pub fn decompress_columns(bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
 /// Reference 0 is the next new account, and i is the i-th one. `transfers` must be fewer than 2^15.
 pub(super) fn split_transfers(transfers: &TransferList) -> Vec<Vec<u8>> {
     let count = transfers.len();
-    let mut columns = vec![vec![0; count]; ROW_BYTES];
+    let mut rows = vec![[0; ROW_BYTES]; count];
     let mut signatures = Vec::with_capacity(count * SIGNATURE_BYTES);
-    let (mut accounts, mut memos) = (Vec::new(), Vec::new());
+    let (mut accounts, mut memos) = (Vec::with_capacity(2 * count * ACCOUNT_BYTES), Vec::new());
     #[allow(clippy::disallowed_types, reason = "it is never iterated")]
     let mut references = std::collections::HashMap::with_capacity(2 * count);
-    for (index, transfer) in transfers.iter().enumerate() {
+    for (row, transfer) in rows.iter_mut().zip(transfers.iter()) {
         let parties = [transfer.get_sender(), transfer.get_receiver()].map(|account| {
             let next = references.len() as u16 + 1;
             match *references.entry(account.0).or_insert(next) {
@@ -56,13 +56,14 @@ pub(super) fn split_transfers(transfers: &TransferList) -> Vec<Vec<u8>> {
         });
         let (id, rest) = transfer.as_bytes().split_at(ID_BYTES);
         let details = &rest[2 * ACCOUNT_BYTES..][..DETAIL_BYTES];
-        let row = id.iter().chain(parties.as_flattened()).chain(details);
-        (row.enumerate()).for_each(|(column, byte)| columns[column][index] = *byte);
+        row[..ID_BYTES].copy_from_slice(id);
+        row[ID_BYTES..ROW_BYTES - DETAIL_BYTES].copy_from_slice(parties.as_flattened());
+        row[ROW_BYTES - DETAIL_BYTES..].copy_from_slice(details);
         signatures.extend(transfer.get_signature().0);
         memos.extend(transfer.get_memo());
     }
-    columns.extend([signatures, accounts, memos]);
-    columns
+    let columns = (0..ROW_BYTES).map(|column| rows.iter().map(|row| row[column]).collect());
+    columns.chain([signatures, accounts, memos]).collect()
 }
 
 /// The inverse of [`split_transfers`], for `count` transfers.

@@ -180,6 +180,8 @@ impl FrameBuilder {
                 transfer_count: 0,
                 subtree_roots: subtree_roots.clone(),
             };
+            self.transfers
+                .reserve(MAX_FRAME_BYTES - self.transfers.len());
             self.part_bytes += borsh::object_length(&part)?;
             for subtree in subtrees.by_ref() {
                 (subtree.iter()).for_each(|it| self.transfers.extend(it.as_bytes()));
