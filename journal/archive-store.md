@@ -29,6 +29,17 @@ The most requests for a receipt, of 200 cold lookups in 2,500 directories with u
 
 The first was expected to need three or four. One bound stays far away, so it converged more slowly than a bisection.
 
+## Upload speed
+
+| Step | Cores at 20,000/s | Backlog, transfers/s |
+|---|---|---|
+| One thread | 0.057 | 300,000 to 351,000, but the script stopped before the last object, which overstated it |
+| Compression beside the previous upload, and a corrected script | 0.056 | 264,000 to 286,000 |
+| Rows are transposed column by column | 0.044 | 347,000 to 354,000 |
+
+The gain of the second thread alone is therefore unknown. A profile gave 13% to a closure that stored each byte of a row, and 24% to SHA-256. Without that closure,
+`archive upload` of 1.2 million transfers took 1.8 to 2.4 s of CPU time instead of 3.0 to 3.5 s, in three alternating runs.
+
 ## Faults found
 
 - A start on a full volume listed the unarchived blocks through a reader without the archive's setting, got none, and pruned without an upload. The first test of that path found it.

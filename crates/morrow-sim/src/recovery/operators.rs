@@ -59,7 +59,9 @@ impl Cluster {
             }
         }
         let mut height = document.get_kept_height().plus(3);
-        if is_cooperative && self.wait_for_height(height, START_TIMEOUT_MS) {
+        // A member without its share already counts toward f.
+        let has_all_shares = self.list_erased_shares(&document.configuration).is_empty();
+        if is_cooperative && has_all_shares && self.wait_for_height(height, START_TIMEOUT_MS) {
             self.repeat_installation(&prepared_disk, &genesis);
         }
         // The second wait includes the hostile members, which only replace their genesis files.
