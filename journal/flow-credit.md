@@ -75,5 +75,5 @@ At 470 Mbit/s, the slowest needed links are below the load, and clients shed 34%
 - **Binding on one late block.** A tester paused a needed validator for 2.5 s, and the rate fell below the offered load just when the backlog needed it. One false grant during any stall reached the floor.
 - **Receivers that applied a lower rate at once.** Data in flight then waited up to 4.6 s for admission.
 - **A gradual return of the headroom after congestion.** It changed no p99.
-- **Real links that stay full.** With a needed link of 2 Mbit/s, the p99 was 16 s. A window of 0.75 s keeps that link full, so votes are lost and views fail. Those losses also raised the measured round trip by up to 1.9 s, which widens the window.
+- **Real links that stay full.** With a needed link of 2 Mbit/s, the p99 was 16 to 18 s, and with 20 Mbit/s everywhere it was 7.5 s. Credit for clients changed neither. A window of 0.75 s keeps that link full, so votes are lost and views fail. Those losses also raised the measured round trip by up to 1.9 s, which widens the window.
   Pacing a congested lane below its delivered rate, and a minimum filter on the round trip, are the next things to try.
