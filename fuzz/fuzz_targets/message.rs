@@ -1,10 +1,9 @@
-//! Framing does not depend on read boundaries, and each peer message has one uncompressed encoding.
-//! No sequence of compressed reports makes their decoder panic.
+//! Framing does not depend on read boundaries, and each peer message has one encoding.
 
 #![no_main]
 
 use morrow_fuzz::frame::{Frame, FrameDecoder};
-use morrow_types::{Channel, Envelope, EnvelopeDecoder, encode};
+use morrow_types::{Channel, Envelope, encode};
 
 /// Returns the payloads before the first oversized frame, and whether there is one.
 fn decode_frames(stream: &[u8], read_bytes: usize) -> (Vec<String>, bool) {
@@ -19,10 +18,6 @@ fn decode_frames(stream: &[u8], read_bytes: usize) -> (Vec<String>, bool) {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(message) = borsh::from_slice::<Envelope>(bytes) {
         assert_eq!(encode(&message), bytes);
-    }
-    let mut decoder = EnvelopeDecoder::default();
-    for body in bytes.split(|byte| *byte == 0xfe) {
-        let _ = decoder.decode_envelope(&[&[0, 0, u8::MAX], body].concat());
     }
     if let Some((&read_bytes, stream)) = bytes.split_last() {
         let expected = decode_frames(stream, usize::MAX);

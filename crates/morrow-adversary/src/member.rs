@@ -15,6 +15,7 @@ use morrow_types::{
 use crate::account::Account;
 use crate::deadlines::Deadlines;
 use crate::observers::TipObserver;
+use crate::reports::KnownBatches;
 use crate::{Coalition, MemberSetup, Parameter};
 
 /// The limit on delayed messages. Beyond it, the latest one is dropped.
@@ -43,6 +44,7 @@ pub(crate) struct Member {
     /// The number of consecutive hostile leaders, up to the current view.
     pub hostile_leader_count: u32,
     pub tips: TipObserver,
+    pub known_batches: KnownBatches,
     /// The validators that get no message, whichever behavior sends it.
     pub excluded_recipients: ValidatorSet,
     /// Private to this member.
@@ -76,6 +78,7 @@ impl Member {
             listed: ValidatorSet::default(),
             hostile_leader_count: 0,
             tips: TipObserver::default(),
+            known_batches: KnownBatches::default(),
             excluded_recipients: ValidatorSet::default(),
             random: create_random(&[b"member", &setup.config.seed]),
             inputs: VecDeque::new(),

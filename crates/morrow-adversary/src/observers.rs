@@ -13,7 +13,6 @@ use morrow_types::{
 
 use crate::Parameter;
 use crate::member::Member;
-use crate::reports::read_echoes;
 
 /// How many of the latest round trips give the delay.
 const ROUND_TRIP_COUNT: usize = 12;
@@ -74,15 +73,15 @@ struct Echoes {
 }
 
 impl TipObserver {
-    /// Takes a message of the honest validator `from`.
-    pub fn observe_message(
+    /// Takes echoes of the honest validator `from`.
+    pub fn record_echoes(
         &mut self,
         network: &Network,
         now: Duration,
         from: ValidatorIndex,
-        message: &Message,
+        ids: &[BatchId],
     ) {
-        for id in read_echoes(message) {
+        for id in ids {
             let echoes = self.tips.entry(*id).or_default();
             if echoes.senders.insert(from) && echoes.senders.len() == network.quorum {
                 echoes.confirmed_at = Some(now);

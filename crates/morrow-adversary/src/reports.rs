@@ -1,9 +1,13 @@
 //! Builds and reads reports. No other module depends on their layout.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{BatchId, Message, Report, ValidatorIndex, ValidatorSet};
+use morrow_types::{
+    BatchId, CompactStatements, EchoChecksum, MAX_COMPACT_STATEMENTS, Message, PositionSet, Report,
+    TagKey, ValidatorIndex, ValidatorSet, get_first_index,
+};
 
 use crate::member::Member;
 
@@ -16,6 +20,7 @@ fn create_report([held, available]: [Vec<BatchId>; 2]) -> Message {
         number: Some(0),
         held,
         available,
+        compact: None,
     }))
 }
 
@@ -28,23 +33,98 @@ pub(crate) fn create_statements(
         number: Some(number),
         available: held.clone(),
         held,
+        compact: None,
     })
 }
 
-/// Returns the batches that `message` reports, or `None` if it is not a report.
-pub(crate) fn read_report(message: &Message) -> Option<&[BatchId]> {
-    match message {
-        Message::Report(report) => Some(&report.held),
-        _ => None,
+/// The digest of the first batch that a member has seen at each position. It resolves compact statements.
+#[derive(Default)]
+pub(crate) struct KnownBatches(BTreeMap<(ValidatorIndex, u64), Digest>);
+
+impl KnownBatches {
+    pub fn insert_id(&mut self, id: BatchId) {
+        self.0.entry((id.lane, id.index)).or_insert(id.digest);
+    }
+
+    pub fn remove_ordered(&mut self, lane_indexes: &[u64]) {
+        (self.0).retain(|(lane, index), _| {
+            lane_indexes
+                .get(lane.as_usize())
+                .is_some_and(|ordered| index > ordered)
+        });
+    }
+
+    fn resolve_positions(&self, positions: &PositionSet) -> impl Iterator<Item = BatchId> {
+        positions.iter_positions().filter_map(|(lane, index)| {
+            Some(BatchId {
+                lane,
+                index,
+                digest: *self.0.get(&(lane, index))?,
+            })
+        })
+    }
+
+    /// Returns the known batches that `message` reports.
+    pub fn read_reports(&self, message: &Message) -> Vec<BatchId> {
+        let Message::Report(report) = message else {
+            return Vec::new();
+        };
+        let compact = report
+            .compact
+            .iter()
+            .flat_map(|it| self.resolve_positions(&it.held));
+        compact.chain(report.held.iter().copied()).collect()
+    }
+
+    /// Returns the known batches that `message` echoes.
+    pub fn read_echoes(&self, message: &Message) -> Vec<BatchId> {
+        let (Message::Report(report) | Message::ReportSnapshot(report)) = message else {
+            return Vec::new();
+        };
+        let compact = report
+            .compact
+            .iter()
+            .flat_map(|it| self.resolve_positions(&it.available));
+        compact.chain(report.available.iter().copied()).collect()
     }
 }
 
-/// Returns the batches that `message` echoes.
-pub(crate) fn read_echoes(message: &Message) -> &[BatchId] {
-    match message {
-        Message::Report(report) | Message::ReportSnapshot(report) => &report.available,
-        _ => &[],
-    }
+/// Returns random tags and a false checksum for as many unused positions as a message may hold.
+pub(crate) fn draw_compact_statements(member: &mut Member) -> Arc<Report> {
+    let (mut positions, count) = (PositionSet::default(), MAX_COMPACT_STATEMENTS / 2);
+    let indexes = get_first_index(member.view) + member.random.u64(..1 << 16)..;
+    let ids = indexes.flat_map(|index| {
+        (member.network.iter_validators()).map(move |lane| BatchId {
+            index,
+            ..BatchId::create_root(lane)
+        })
+    });
+    ids.take(count).for_each(|id| positions.push_position(&id));
+    let (key, mut checksum) = (
+        TagKey::new(member.random.u128(..).to_le_bytes()),
+        EchoChecksum::default(),
+    );
+    checksum.toggle_digest(&key, &member.draw_digest());
+    let compact = CompactStatements {
+        key,
+        held: Arc::new(positions.clone()),
+        tags: (0..count).map(|_| member.random.u16(..)).collect(),
+        available: positions,
+        checksum: Some(checksum),
+    };
+    Arc::new(Report {
+        number: Some(member.random.u64(..)),
+        compact: Some(compact),
+        ..Report::default()
+    })
+}
+
+/// Tells the colluders the digest of `id`.
+pub(crate) fn share_id(member: &mut Member, id: BatchId) {
+    member.send(
+        member.coalition.members,
+        create_report([vec![id], Vec::new()]),
+    );
 }
 
 /// Has every member report and echo `ids` to `recipients`, whether or not it holds those batches.
@@ -89,17 +169,22 @@ fn send_statements(member: &mut Member, ids: &[BatchId], [reported, echoed]: [Va
 
 /// Returns whether `message` is a request from [`send_joint_statements`], and if so obeys it.
 pub(crate) fn relay_report(member: &mut Member, from: ValidatorIndex, message: &Message) -> bool {
-    let Some(held) = read_report(message).filter(|_| member.is_colluder(from)) else {
-        return false;
+    let Report {
+        held, available, ..
+    } = match message {
+        Message::Report(report) if member.is_colluder(from) => &**report,
+        _ => return false,
     };
     let is_header = |id: &&BatchId| id.index == 0 && id.digest == Digest::ZERO;
-    let recipients: [ValidatorSet; 2] = [held, read_echoes(message)].map(|entries| {
+    let recipients: [ValidatorSet; 2] = [held, available].map(|entries| {
         let lanes = entries.iter().take_while(is_header).map(|id| id.lane);
         lanes
             .filter(|lane| member.network.contains(*lane))
             .collect()
     });
     let ids: Vec<_> = held.iter().skip_while(is_header).copied().collect();
+    ids.iter()
+        .for_each(|id| member.known_batches.insert_id(*id));
     send_statements(member, &ids, recipients);
     !recipients.iter().all(ValidatorSet::is_empty)
 }

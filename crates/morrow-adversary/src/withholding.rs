@@ -35,6 +35,11 @@ impl Withholding {
 
     /// Sends only the wrapped validator's requests, and its answers to colluders.
     pub fn filter_send(&mut self, member: &mut Member, to: ValidatorSet, message: Message) {
+        let to = match &message {
+            // Each peer gets its own form of a broadcast report.
+            Message::Report(report) if report.number.is_some() => member.coalition.everyone,
+            _ => to,
+        };
         match message {
             Message::GetCertificates { .. }
             | Message::GetProposal { .. }

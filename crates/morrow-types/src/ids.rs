@@ -120,6 +120,13 @@ impl ValidatorSet {
         Self { words, count }
     }
 
+    /// Returns the members of both sets.
+    pub fn union(self, other: Self) -> Self {
+        Self::from_words(std::array::from_fn(|index| {
+            self.words[index] | other.words[index]
+        }))
+    }
+
     /// Returns the members that are also in `other`.
     pub fn intersect(self, other: Self) -> Self {
         self.subtract(self.subtract(other))

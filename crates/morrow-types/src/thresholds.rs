@@ -7,6 +7,9 @@
 
 use std::ops::RangeInclusive;
 
+/// A smaller network has few statements, and too few holders to allow for false reports.
+const MIN_TAGGING_VALIDATORS: usize = 48;
+
 /// Returns f, the number of Byzantine validators that `validator_count` validators tolerate.
 pub fn get_fault_count(validator_count: usize) -> usize {
     validator_count.saturating_sub(1) / 3
@@ -98,6 +101,23 @@ impl Thresholds {
     /// slowest fifteenth then delays nothing.
     pub fn get_availability_threshold(self) -> usize {
         self.quorum - self.validator_count / 15
+    }
+
+    /// Returns whether reports carry [tags](crate::TagKey) instead of digests.
+    pub fn uses_tags(self) -> bool {
+        self.validator_count >= MIN_TAGGING_VALIDATORS
+    }
+
+    /// Returns how many honest reports of other batches can count for a batch because their tags
+    /// match it. More do so with a probability below 2^-96.
+    pub fn get_max_false_report_count(self) -> usize {
+        usize::from(self.uses_tags()) * (8 + self.validator_count / 200)
+    }
+
+    /// Returns the number of reports that include one of an honest holder, and so show that the
+    /// batch's signatures are valid.
+    pub fn get_verification_threshold(self) -> usize {
+        self.get_honest_threshold() + self.get_max_false_report_count()
     }
 
     /// Returns q - n / 30, the shards that restore a batch. Any quorum can then restore it without

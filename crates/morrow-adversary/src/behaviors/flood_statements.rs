@@ -9,7 +9,7 @@ use super::Attack;
 use super::flood::draw_statements;
 use crate::Parameter;
 use crate::member::Member;
-use crate::reports::MAX_REPORTED_IDS;
+use crate::reports::{MAX_REPORTED_IDS, draw_compact_statements};
 
 /// Selects the targets. It differs from the draw of the muted validators.
 const TARGET_DRAW: u64 = 2;
@@ -29,7 +29,9 @@ impl Attack for FloodStatements {
         let target_count = member.get_count(Parameter::StatementTargetCount);
         let targets = member.draw_honest(TARGET_DRAW, target_count);
         let statements = draw_statements(member, MAX_REPORTED_IDS);
-        let message = if member.random.bool() {
+        let message = if member.network.get_thresholds().uses_tags() && member.random.bool() {
+            Message::Report(draw_compact_statements(member))
+        } else if member.random.bool() {
             Message::Report(statements)
         } else {
             Message::ReportSnapshot(statements)

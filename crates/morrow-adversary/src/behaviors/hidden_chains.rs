@@ -13,7 +13,7 @@ use super::Attack;
 use crate::Parameter;
 use crate::lane::{HostileLane, create_filler};
 use crate::member::Member;
-use crate::reports::{read_echoes, send_joint_statements};
+use crate::reports::send_joint_statements;
 
 /// The time between two batches of a chain, in percent of Δ.
 const BATCH_PERIOD: u32 = 50;
@@ -91,7 +91,9 @@ impl Attack for HiddenChains {
     }
 
     fn observe_message(&mut self, member: &mut Member, from: ValidatorIndex, message: &Message) {
-        for id in (read_echoes(message).iter()).filter(|id| id.lane == member.index) {
+        for id in
+            (member.known_batches.read_echoes(message).iter()).filter(|id| id.lane == member.index)
+        {
             if let Some((_, is_echoed)) = self.sent.iter_mut().find(|(sent, _)| sent == id) {
                 *is_echoed |= self.holders.contains(from);
             }

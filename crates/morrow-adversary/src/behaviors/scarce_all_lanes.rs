@@ -11,7 +11,7 @@ use super::Attack;
 use crate::Parameter;
 use crate::lane::{HostileLane, create_filler, insert_tip};
 use crate::member::Member;
-use crate::reports::{read_report, report_jointly};
+use crate::reports::{report_jointly, share_id};
 use crate::withholding::Withholding;
 
 /// The view of the first batches, by which every validator is running.
@@ -38,6 +38,7 @@ impl ScarceAllLanes {
         // With f + 1 of these the batch is confirmed, and an honest leader orders it too.
         let recipients = member.draw_honest_share(period, Parameter::ScarceReportPercent);
         report_jointly(member, &[batch.id], recipients);
+        share_id(member, batch.id);
         member.count_action("scarce-batch");
         member.send(holders, Message::Batch(batch));
     }
@@ -63,7 +64,8 @@ impl Attack for ScarceAllLanes {
         from: ValidatorIndex,
         message: &Message,
     ) -> bool {
-        if let Some(ids) = read_report(message).filter(|_| !member.is_colluder(from)) {
+        if !member.is_colluder(from) {
+            let ids = member.known_batches.read_reports(message);
             let hostile = ids.iter().filter(|id| member.is_colluder(id.lane));
             self.tips.extend(hostile.map(|id| (id.lane, *id)));
         }

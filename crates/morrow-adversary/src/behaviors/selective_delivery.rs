@@ -14,7 +14,7 @@ use super::Attack;
 use crate::Parameter;
 use crate::lane::HostileLane;
 use crate::member::Member;
-use crate::reports::{read_echoes, send_joint_statements};
+use crate::reports::send_joint_statements;
 use crate::withholding::Withholding;
 
 /// The time in which a delivery leads to all the echoes that it can, in percent of Δ.
@@ -128,7 +128,11 @@ impl Attack for SelectiveDelivery {
         let Some(delivery) = self.delivery.as_mut().filter(|_| !member.is_colluder(from)) else {
             return;
         };
-        if read_echoes(message).contains(&delivery.batch.id) {
+        if member
+            .known_batches
+            .read_echoes(message)
+            .contains(&delivery.batch.id)
+        {
             delivery.echoers.insert(from);
         }
         if has_restarted && delivery.is_disputed(member) {

@@ -9,6 +9,9 @@ use super::cost::STATEMENT_BYTES;
 /// this multiple of the batches that one validator reports are available.
 const ECHOES_PER_REPORT: usize = 3;
 
+/// In a small network, the limit on the unavailable batches that one peer is the first to name.
+const MIN_NAMED_COUNT: usize = 1024;
+
 /// The pool grows to at most 1 GiB, which holds 2 s of three million transfers a second.
 const MAX_SCALE_PERCENT: u64 = 800;
 
@@ -65,6 +68,12 @@ impl LaneLimits {
             *bytes += (*bytes / 100).saturating_mul(percent as usize - 100);
         }
         self
+    }
+
+    /// Returns how many statements of one peer about unknown batches are kept. An honest peer may be
+    /// the only one that reports the batches of f hostile lanes.
+    pub(crate) fn get_max_named_count(&self, network: &Network) -> usize {
+        (network.validator_count * self.unordered_count / 2).max(MIN_NAMED_COUNT)
     }
 
     /// Returns the most batches of one lane that can be available and unordered.

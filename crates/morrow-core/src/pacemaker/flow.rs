@@ -69,6 +69,8 @@ pub const SHORT_SLOT_GAP: DeltaPercent = DeltaPercent(50);
 pub const SLOT_GAP_VALIDATORS: usize = 150;
 /// The longest wait of a statement that a peer depends on. `Timing::inclusion_age` allows for it.
 pub const URGENT_STATEMENT_DELAY: DeltaPercent = DeltaPercent(40);
+/// How long an echo waits on a healthy network. The early flush is ordered within this time.
+pub const ECHO_DELAY: DeltaPercent = DeltaPercent(300);
 /// From this long before a tick, the leader gets previews of the statements.
 pub const PREVIEW_LEAD: DeltaPercent = DeltaPercent(40);
 /// The least time between two previews. The leader receives n packets in each such period.

@@ -110,7 +110,11 @@ fn measure_report_delay_ms(hostile_count: usize) -> u64 {
     let batch = create_batch(1, 1, &[cluster.create_transfer()]);
     let (id, sent_ms) = (batch.id, cluster.get_now().unix_ms);
     cluster.inject(1, 0, Message::Batch(batch));
-    cluster.run_until(|cluster| (cluster.list_statements(0, |report| &report.held)).contains(&id));
+    let is_report = |message: &Message| {
+        matches!(message, Message::Report(report) if report.number.is_some()
+            && report.compact.iter().any(|it| it.held.iter_positions().any(|it| it == (id.lane, id.index))))
+    };
+    cluster.run_until(|cluster| cluster.iter_sent(0).any(is_report));
     cluster.get_now().unix_ms - sent_ms
 }
 

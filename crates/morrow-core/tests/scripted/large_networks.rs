@@ -46,7 +46,9 @@ fn reports_alone_convince_a_voter_that_holds_a_fork_or_nothing() {
     wait_for_leader(&mut cluster, 0..holder_count);
     let (leader, mut proposal) = cluster.intercept_proposal();
     cluster.set_filter(|_, _, message| match message {
-        Message::Report(report) => report.available.is_empty(),
+        Message::Report(report) => {
+            report.available.is_empty() && report.compact.iter().all(|it| it.checksum.is_none())
+        }
         message => !matches!(message, Message::ReportSnapshot(_)),
     });
     let tip = send_chain(&mut cluster, 1, 0..holder_count);
@@ -68,7 +70,7 @@ fn validator_with_a_fork_orders_the_batch_that_the_others_hold() {
     let transfer = cluster.create_transfer();
     let fork = create_batch(LANE, tip.index, std::slice::from_ref(&transfer));
     for from in hostile {
-        cluster.inject_to_all(from, create_report(&[tip, fork.id], &[fork.id]));
+        cluster.inject_to_all(from, create_report(&[tip, fork.id], &[tip, fork.id]));
     }
     cluster.inject(LANE, TARGET, Message::Batch(fork));
     cluster.run_for(2_000);
@@ -102,4 +104,72 @@ fn finalized_chain_that_was_never_available_is_fetched_in_parallel() {
         cluster.get_status(TARGET).peers[LANE].lane_ordered_index,
         tip.index
     );
+}
+
+/// Returns a report of `id` by its tag.
+fn create_tag(id: BatchId) -> Report {
+    let (key, mut held) = (TagKey::new([1; 16]), PositionSet::default());
+    held.push_position(&id);
+    let compact = CompactStatements {
+        key,
+        held: Arc::new(held),
+        tags: vec![key.compute_tag(&id.digest)],
+        ..CompactStatements::default()
+    };
+    Report {
+        compact: Some(compact),
+        ..Report::default()
+    }
+}
+
+#[test]
+fn false_matches_do_not_replace_the_signature_check() {
+    let (mut cluster, hostile) = start_quorum(VALIDATOR_COUNT);
+    let mut bytes = cluster.create_transfer().to_ref().as_bytes().to_vec();
+    let signature_offset = bytes.len() - 64;
+    bytes[signature_offset] ^= 1;
+    let index = get_first_index(cluster.get_status(0).view);
+    let batch = create_batch(LANE, index, &[Transfer::decode(bytes.into()).unwrap()]);
+    for from in hostile.chain(0..8) {
+        cluster.inject(from, TARGET, Message::Report(create_tag(batch.id).into()));
+    }
+    cluster.inject(LANE, TARGET, Message::Batch(batch));
+    cluster.run_for(500);
+    assert_eq!(
+        cluster.get_status(TARGET).peers[LANE].offenses,
+        [Offense::InvalidBatch]
+    );
+}
+
+#[test]
+fn malformed_compact_statements_are_attributed() {
+    let (mut cluster, hostile) = start_quorum(VALIDATOR_COUNT);
+    let create_report = |lane| create_tag(BatchId::create_root(to_index(lane)));
+    let mut without_tag = create_report(0);
+    without_tag.compact.as_mut().unwrap().tags.clear();
+    for (from, report) in hostile.zip([create_report(VALIDATOR_COUNT), without_tag]) {
+        cluster.inject(from, TARGET, Message::Report(report.into()));
+        assert_eq!(
+            cluster.get_status(TARGET).peers[from].offenses,
+            [Offense::MalformedMessage]
+        );
+    }
+}
+
+#[test]
+fn holders_exchange_no_digest_although_they_need_echoes() {
+    let (mut cluster, hostile) = start_quorum(VALIDATOR_COUNT);
+    cluster.sent.clear();
+    cluster.measure_receipt_ms(0);
+    let mut echo_count = 0;
+    for (_, to, message) in &cluster.sent {
+        assert_ne!(*message, Message::GetReports);
+        if let Message::Report(report) = message
+            && !hostile.contains(&to.unwrap())
+        {
+            assert_eq!((report.held.len(), report.available.len()), (0, 0));
+            echo_count += report.compact.as_ref().unwrap().available.count_positions();
+        }
+    }
+    assert!(echo_count >= TARGET * TARGET, "echo_count={echo_count}");
 }

@@ -26,6 +26,7 @@ pub fn create_report(held: &[BatchId], available: &[BatchId]) -> Message {
         number: Some(0),
         held: held.to_vec(),
         available: available.to_vec(),
+        compact: None,
     }))
 }
 

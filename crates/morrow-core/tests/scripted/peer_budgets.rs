@@ -18,6 +18,7 @@ fn unrequested_snapshots_are_ignored() {
         number: Some(0),
         held: Vec::new(),
         available: vec![id],
+        compact: None,
     }));
     for expected in [vec![], vec![id]] {
         (1..4).for_each(|from| cluster.inject(from, 0, snapshot.clone()));

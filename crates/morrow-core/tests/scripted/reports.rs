@@ -72,6 +72,7 @@ fn snapshot_is_requested_after_a_block_drops_a_distant_statement() {
             number: Some(0),
             held: held.to_vec(),
             available: available.to_vec(),
+            compact: None,
         };
         cluster.inject(3, 0, create_report(&[], &[]));
         cluster.inject(3, 0, Message::ReportSnapshot(Arc::new(snapshot)));

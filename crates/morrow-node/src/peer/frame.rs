@@ -52,11 +52,6 @@ pub fn encode_frame(message: &Envelope) -> Bytes {
     frame.into()
 }
 
-/// Returns the frame of a message that is already encoded.
-pub fn wrap_payload(payload: &[u8]) -> Bytes {
-    add_header(0, payload)
-}
-
 pub fn encode_copies_frame(copies: &[u8]) -> Bytes {
     add_header(COPIES_FLAG, copies)
 }

@@ -41,6 +41,7 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
             number: Some(3),
             held: vec![batch.id],
             available: vec![batch.id],
+            compact: None,
         })),
         Message::Batch(batch),
         create_chunk(fixture, 4, transfers),

@@ -9,7 +9,7 @@ mod fixture;
 mod memo;
 mod merkle;
 mod network;
-mod report_codec;
+mod report;
 mod tampering;
 mod transfer;
 mod trust;
