@@ -20,7 +20,9 @@ use morrow_types::{Channel, MAX_MEMBER_IDS, encode};
 use super::Wakeup;
 use crate::lock::Mutex;
 
-/// How long messages are copied after a loss. At 1% loss, an idle link loses a packet every 20 s.
+/// How long messages are copied after any loss. At 1% loss, a link in the short interval loses a packet every 5 s.
+const TRIAL_DURATION: Duration = Duration::from_secs(8);
+/// How long they are copied if a copy has arrived first within this time. An idle link loses a packet every 20 s.
 const COPY_DURATION: Duration = Duration::from_secs(60);
 /// More reports than a validator sends in the time that TCP needs to repair a loss.
 const MAX_HELD_COPIES: usize = 16;
@@ -88,6 +90,8 @@ impl MessageSequence {
 pub struct LossDetector {
     lost_segment_count: u32,
     lost_at: Option<Instant>,
+    /// When the peer last said that a copy has arrived first.
+    confirmed_at: Option<Instant>,
 }
 
 impl LossDetector {
@@ -99,13 +103,20 @@ impl LossDetector {
         }
     }
 
+    pub fn record_useful_copy(&mut self, now: Instant) {
+        self.confirmed_at = Some(now);
+    }
+
     /// Discards the losses so far.
     pub fn clear_losses(&mut self) {
         self.lost_at = None;
     }
 
     pub fn is_lossy(&self, now: Instant) -> bool {
-        self.lost_at.is_some_and(|time| now < time + COPY_DURATION)
+        let is_recent =
+            |time: Option<Instant>, duration| time.is_some_and(|time| now < time + duration);
+        is_recent(self.lost_at, TRIAL_DURATION)
+            || is_recent(self.lost_at.min(self.confirmed_at), COPY_DURATION)
     }
 }
 
@@ -232,6 +243,9 @@ mod tests {
         detector.record_count(start, 0);
         assert!(!detector.is_lossy(start));
         detector.record_count(start, 1);
+        assert!(detector.is_lossy(start + TRIAL_DURATION / 2));
+        assert!(!detector.is_lossy(start + TRIAL_DURATION));
+        detector.record_useful_copy(start + TRIAL_DURATION);
         assert!(detector.is_lossy(start + COPY_DURATION / 2));
         detector.record_count(start + COPY_DURATION, 1);
         assert!(!detector.is_lossy(start + COPY_DURATION));

@@ -30,6 +30,8 @@ pub enum Signal {
     Echo,
     /// The members to which the sender has a direct control link that is not delayed.
     Neighbors(ValidatorSet),
+    /// The copy of a message has arrived before its original.
+    UsefulCopy,
 }
 
 /// What a mesh publishes about a link at each check.
@@ -50,6 +52,7 @@ pub struct PathMonitor {
     /// Whether data was queued after the latest probe.
     has_unprobed_data: bool,
     owes_echo: bool,
+    has_useful_copy: bool,
     mean_round_trip: Duration,
     own_neighbors: ValidatorSet,
     owes_announcement: bool,
@@ -64,6 +67,7 @@ impl PathMonitor {
             probed_at: None,
             has_unprobed_data: false,
             owes_echo: false,
+            has_useful_copy: false,
             mean_round_trip: Duration::ZERO,
             own_neighbors: ValidatorSet::default(),
             owes_announcement: false,
@@ -97,12 +101,19 @@ impl PathMonitor {
                 }
             }
             Signal::Neighbors(neighbors) => self.status.neighbors = neighbors,
+            // The link passes it to its loss detector.
+            Signal::UsefulCopy => {}
         }
     }
 
     pub fn set_own_neighbors(&mut self, neighbors: ValidatorSet) {
         self.owes_announcement |=
             std::mem::replace(&mut self.own_neighbors, neighbors) != neighbors;
+    }
+
+    /// Lets the peer know with the next write.
+    pub fn announce_useful_copy(&mut self) {
+        self.has_useful_copy = true;
     }
 
     pub fn has_signal(&self) -> bool {
@@ -113,6 +124,9 @@ impl PathMonitor {
     pub fn poll_signal(&mut self, now: Instant) -> Option<Signal> {
         if std::mem::take(&mut self.owes_echo) {
             return Some(Signal::Echo);
+        }
+        if std::mem::take(&mut self.has_useful_copy) {
+            return Some(Signal::UsefulCopy);
         }
         if std::mem::take(&mut self.owes_announcement) {
             return Some(Signal::Neighbors(self.own_neighbors));

@@ -569,6 +569,17 @@ async fn copies_replace_delayed_messages_only_after_a_loss() {
     exchange_messages(0, false, &[2], &[1, 2]);
     exchange_messages(1, true, &[3, 4], &[3, 4]);
     exchange_messages(1, false, &[5], &[5]);
+    let (deadline, after_trial) = (
+        Instant::now() + TIMEOUT,
+        Instant::now() + Duration::from_secs(20),
+    );
+    while !sender.mesh.get_link(0).unwrap().loss.is_lossy(after_trial) {
+        assert!(
+            Instant::now() < deadline,
+            "the receiver did not announce the useful copies"
+        );
+        assert_eq!((sender.run_turn(), receiver.run_turn()), (vec![], vec![]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
