@@ -27,6 +27,8 @@ pub(crate) struct Peers {
     /// The peers that have any offense.
     offenders: ValidatorSet,
     /// The peers that have asked for no live data, each with the end of that pause.
+    /// The peers that have reported no batch of the latest block that has any.
+    pub silent: ValidatorSet,
     pauses: BTreeMap<ValidatorIndex, Duration>,
     /// The stored proofs of this epoch.
     pub evidence: Vec<Arc<Evidence>>,
@@ -40,6 +42,7 @@ impl Peers {
             last_received_ns: vec![to_nanoseconds(started_at); validator_count],
             offenders: ValidatorSet::default(),
             pauses: BTreeMap::new(),
+            silent: ValidatorSet::default(),
             evidence: Vec::new(),
         }
     }
