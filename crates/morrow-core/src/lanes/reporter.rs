@@ -189,8 +189,13 @@ impl Reporter {
         schedule: &LaneSchedule,
         tags: &TagTable,
     ) -> Option<Arc<Report>> {
+        // Hostile validators may report to everyone but the leader. The late blocks then end the normal mode.
+        let max_end = match schedule.mode {
+            Mode::Normal => Duration::MAX,
+            Mode::ShortInterval | Mode::Overloaded => schedule.get_preview_start(io),
+        };
         while let Some(&(end, _)) = self.delayed_echoes.front()
-            && (schedule.mode != Mode::Normal || io.poll_timer(Timer::Report, end))
+            && io.poll_timer(Timer::Report, end.min(max_end))
         {
             self.release_echoes(end);
         }

@@ -139,6 +139,22 @@ impl TagTable {
             .unwrap_or_default()
     }
 
+    /// Drops every tag of the `restarted` peers, which may no longer hold those batches.
+    pub fn withdraw_tags(&mut self, restarted: ValidatorSet) {
+        for position in self.positions.iter_mut().flat_map(TailMap::values_mut) {
+            position.senders = position.senders.subtract(restarted);
+            position
+                .unmatched
+                .retain(|(sender, _)| !restarted.contains(*sender));
+            for candidate in &mut position.candidates {
+                candidate.senders = candidate.senders.subtract(restarted);
+            }
+        }
+        for sender in restarted.iter() {
+            self.unmatched_counts[sender.as_usize()] = 0;
+        }
+    }
+
     /// Drops the positions up to `ordered_index` and above `max_index`, and returns the senders of the latter.
     pub fn prune_lane(
         &mut self,
@@ -193,6 +209,17 @@ mod tests {
         assert!(table.add_candidate(&reported).unwrap().contains(PEER));
         table.record_tag(PEER, (PEER, 5), compute_tag(&create_fork(1)), &mut matches);
         assert!(table.add_candidate(&create_fork(1)).unwrap().is_empty());
+    }
+
+    #[test]
+    fn restarted_peer_can_tag_a_position_again() {
+        let (mut table, mut matches, id) = (TagTable::new(1, 8), Vec::new(), create_fork(0));
+        table.add_candidate(&id);
+        table.record_tag(PEER, (PEER, 5), compute_tag(&id), &mut matches);
+        table.withdraw_tags(ValidatorSet::from_iter([PEER]));
+        assert!(table.get_senders(&id).is_empty());
+        table.record_tag(PEER, (PEER, 5), compute_tag(&id), &mut matches);
+        assert_eq!(matches, [id, id]);
     }
 
     #[test]

@@ -173,3 +173,29 @@ fn holders_exchange_no_digest_although_they_need_echoes() {
     }
     assert!(echo_count >= TARGET * TARGET, "echo_count={echo_count}");
 }
+
+#[test]
+fn tags_of_an_earlier_process_make_no_batch_available() {
+    for has_restarted in [false, true] {
+        let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+        cluster.start(TARGET);
+        let batch = create_batch(LANE, 1, &[]);
+        for from in 0..TARGET {
+            let report = Report {
+                number: Some(0),
+                ..create_tag(batch.id)
+            };
+            cluster.inject(from, TARGET, Message::Report(report.into()));
+            let report = Report {
+                number: Some(if has_restarted { 1 << 60 } else { 1 }),
+                ..Report::default()
+            };
+            cluster.inject(from, TARGET, Message::Report(report.into()));
+        }
+        cluster.run_for(1_000);
+        cluster.inject(LANE, TARGET, Message::Batch(batch));
+        cluster.run_for(1_000);
+        let echoes = cluster.list_statements(TARGET, |report| &report.available);
+        assert_eq!(echoes.is_empty(), has_restarted);
+    }
+}
