@@ -207,8 +207,6 @@ impl Chain {
             ..Proposal::clone(&create_finality(ProposalVersion::V4, 1).proposal)
         };
         (self.clock).advance(&self.network, self.now_ms - elapsed_ms, &proposal, |_| 0);
-        // The fixtures of every release hold this chain.
-        self.clock.enforces_deadlines = false;
     }
 
     /// Orders the unordered batches. It drops the third transfer of each, as if a duplicate.
