@@ -47,6 +47,7 @@ static HANDOVER: LazyLock<Handover> = LazyLock::new(|| {
 
 fn check_roster(edits: &[u8]) -> Option<()> {
     let original = RosterFile {
+        quorum: None,
         format_version: FORMAT_VERSION,
         lanes: None,
         parameters: REFRESH.genesis.parameters,
