@@ -15,7 +15,7 @@ fn init_refuses_bad_flags_and_never_overwrites() {
             .output()
             .unwrap()
     };
-    assert_failure(&run_init(&["--validators", "3"]), 2, "4..=300");
+    assert_failure(&run_init(&["--validators", "3"]), 2, "4..=640");
     assert_failure(
         &run_init(&["--delay-bound-ms", "0"]),
         2,
