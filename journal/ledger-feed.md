@@ -21,7 +21,7 @@ The sink took 2.5 µs of CPU time for each, so parallel connections were not tri
 
 A receipt by sequence number and a height by time are binary searches over verified headers, in the client. They need no new call, so they also work with validators of 0.4.0, and no node's index is trusted.
 The price is up to 29 requests for ten years of blocks, each with a block's first chunk. A search that ends beside pruned blocks fails, because only the previous header proves that a block is the first at its time.
-The gateway answers 503 and not 404 for a position beyond the log, since a node's latest header proves no absence.
+The gateway answers 202 and not 404 for a position beyond the log, since a node's latest header proves no absence. The first choice, 503, failed the contract test, and a proxy could have taken it for an outage.
 
 The filter by account runs after verification. A filter in the validator would save bandwidth, but could omit a payment unnoticed.
 

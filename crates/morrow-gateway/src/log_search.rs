@@ -11,6 +11,7 @@ use morrow_client::{ClientError, ReceiptFile};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::error::ErrorCode;
 use crate::query::parse_query;
 use crate::{ApiError, Gateway};
 
@@ -65,5 +66,8 @@ async fn run_search<T>(
     let _permit = gateway.capacity.streams.acquire_permit(1)?;
     let result = (tokio::time::timeout(SEARCH_TIMEOUT, search).await)
         .with_context(|| format!("the search has not ended within {SEARCH_TIMEOUT:?}"))?;
-    Ok(result.map_err(anyhow::Error::from)?)
+    result.map_err(|error| match error {
+        ClientError::BeyondLog(_) => ErrorCode::Pending.with_message(error),
+        _ => anyhow::Error::from(error).into(),
+    })
 }

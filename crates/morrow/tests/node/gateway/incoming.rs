@@ -33,7 +33,7 @@ async fn other_senders_transfers_are_found_by_account_sequence_and_time() {
         assert_eq!(result[0]["id"], expected["transfer"]["id"]);
     }
     client.assert_error("GET /v1/receipts?sequence=0", "", 400, "at least 1");
-    client.assert_error("GET /v1/receipts?sequence=5", "", 503, "has not reached");
+    client.assert_error("GET /v1/receipts?sequence=5", "", 202, "has not reached");
 
     let header = &own_receipt["header"];
     let [own_height, own_ms] =
