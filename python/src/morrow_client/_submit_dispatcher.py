@@ -28,6 +28,7 @@ _FULL_BATCH_MEMO_BYTES = 32 * 1024
 # The next receipt may take this many times as long as the latest.
 _LATENCY_MARGIN = 1.5
 _MIN_REMAINING_S = 1.0
+_TRANSFER_REFUSALS = ("BUSY_REASON_TOO_EARLY", "BUSY_REASON_PAST_DEADLINE")
 _OVERLOADED = Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
 
 
@@ -182,8 +183,8 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
                         router.record_delivery(now, position, sent_at, receipt.height)
                 case Expired():
                     router.record_progress(now, position)
-                # An id from the future is a property of that transfer, not of the validator.
-                case Unknown(UnknownCause.BUSY, reason) if reason != "BUSY_REASON_TOO_EARLY":
+                # An early id or a past deadline is a property of the transfer alone.
+                case Unknown(UnknownCause.BUSY, reason) if reason not in _TRANSFER_REFUSALS:
                     router.record_refusal(now, position, sent_at)
                 case Unknown(UnknownCause.NO_ANSWER):
                     # The call has timed out, and the validator may still order the transfer.

@@ -113,15 +113,15 @@ impl<C> Submitter<C> {
         let has_same_key = ordered.get_sender() == submitted.get_sender()
             && ordered.get_id() == submitted.get_id();
         let has_same_contents = ordered.get_contents() == submitted.get_contents();
-        let lock_verifier = || self.verifier.lock().unwrap_or_else(PoisonError::into_inner);
-        if !has_same_key || lock_verifier().verify(&receipt).is_err() {
-            return self.reject_answer(now, from, true);
-        }
-        if lock_verifier().postdates_key(&receipt) {
-            return self.reject_answer(now, from, false);
+        let mut verifier = self.verifier.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_false_proof = !has_same_key || verifier.verify(&receipt).is_err();
+        let is_refused = is_false_proof || verifier.postdates_key(&receipt);
+        drop(verifier);
+        if is_refused {
+            return self.reject_answer(now, from, is_false_proof);
         }
         // The receipt refutes each claim of an expiry, whatever the client's clock says.
-        for claimant in self.pending[&tag].expired_by.iter() {
+        for claimant in self.pending[&tag].expired_by.to_vec() {
             self.suspend(now, claimant, now, false);
         }
         self.attribute_receipt(now, from, tag, receipt.certified.header.height);
@@ -142,7 +142,7 @@ impl<C> Submitter<C> {
         let claim_count = pending.expired_by.len();
         let missing_count = self
             .expiry_rule
-            .count_missing_claims(&pending.expiry_claimants);
+            .count_missing_claims(&pending.expiry_claimants.to_vec());
         if missing_count == 0 || self.config.trusted == Some(from) {
             // After a jump of block time, the rest of a silent holder's backlog has expired too,
             // although not by the client's clock. Two tokens double the rate of its resends.

@@ -16,6 +16,8 @@ mod link;
 mod overload;
 mod pacer;
 mod routing;
+mod sparse_set;
+mod tag_map;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -34,6 +36,8 @@ use morrow_types::{
 };
 use overload::{Backlog, LoadPauses};
 use routing::SendGroup;
+use sparse_set::SparseSet;
+use tag_map::TagMap;
 use timers::{Frontier, LatenessCounts};
 
 use crate::trust::ExpiryRule;
@@ -151,10 +155,10 @@ struct Pending<C> {
     failover_failure_count: u32,
     failover_duration: Duration,
     attempt_count: u32,
-    tried: ValidatorSet,
+    tried: SparseSet,
     /// The validators that have answered `expired`, and the members whose claims those were.
-    expired_by: ValidatorSet,
-    expiry_claimants: ValidatorSet,
+    expired_by: SparseSet,
+    expiry_claimants: SparseSet,
     cause: UnknownCause,
 }
 
@@ -182,7 +186,7 @@ pub struct Submitter<C> {
     /// The message delay that `config.attempt_timeout` allows for. It is at least the delay bound.
     delay_estimate: Duration,
     /// By tag. Tags ascend, so the first entry is the next to time out.
-    pending: BTreeMap<u64, Box<Pending<C>>>,
+    pending: TagMap<Pending<C>>,
     next_tag: u64,
     /// Tags to send as soon as a validator can take them, oldest first.
     waiting: BTreeSet<u64>,
@@ -297,7 +301,7 @@ impl<C> Submitter<C> {
 
     /// Ends every pending submission as unknown.
     pub fn abort_submissions(&mut self, cause: UnknownCause) {
-        for tag in Vec::from_iter(self.pending.keys().copied()) {
+        while let Some((tag, _)) = self.pending.get_first() {
             self.finish(tag, Outcome::Unknown(cause));
         }
     }
@@ -338,7 +342,7 @@ impl<C> Submitter<C> {
             verifier,
             configured,
             links,
-            pending: BTreeMap::new(),
+            pending: TagMap::new(),
             next_tag: 0,
             waiting: BTreeSet::new(),
             delayed: BTreeSet::new(),
@@ -398,12 +402,12 @@ impl<C> Submitter<C> {
             failover_failure_count: 0,
             failover_duration: Duration::ZERO,
             attempt_count: 0,
-            tried: ValidatorSet::default(),
-            expired_by: ValidatorSet::default(),
-            expiry_claimants: ValidatorSet::default(),
+            tried: SparseSet::default(),
+            expired_by: SparseSet::default(),
+            expiry_claimants: SparseSet::default(),
             cause: UnknownCause::Unreachable,
         };
-        self.pending.insert(self.next_tag, Box::new(pending));
+        self.pending.push(self.next_tag, Box::new(pending));
         self.waiting.insert(self.next_tag);
         self.next_tag += 1;
         self.load_pauses.submission_count += 1;

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use morrow_api::BusyReason;
-use morrow_types::{ValidatorIndex, ValidatorSet};
+use morrow_types::ValidatorIndex;
 
 use super::link::{Attempt, Link};
 use super::pacer::QueueState;
+use super::sparse_set::SparseSet;
 use super::timers::STALE_FACTOR;
 use super::{InFlight, Output, Pending, Submitter};
 use crate::UnknownCause;
@@ -113,7 +114,7 @@ impl<C> Submitter<C> {
                 return self.send(now, tag, validator);
             }
             if self
-                .find_validator(now, pending.preferred, &ValidatorSet::default())
+                .find_validator(now, pending.preferred, &SparseSet::Empty)
                 .is_none()
             {
                 self.is_blocked = true;
@@ -145,8 +146,7 @@ impl<C> Submitter<C> {
         }
         if is_new
             && preferred_link.is_some_and(|link| link.bypass_count > 0)
-            && let Some(other) =
-                self.find_validator(now, preferred, &ValidatorSet::from_iter([preferred]))
+            && let Some(other) = self.find_validator(now, preferred, &SparseSet::One(preferred))
         {
             return Some(other);
         }
@@ -209,7 +209,7 @@ impl<C> Submitter<C> {
         &self,
         now: Duration,
         preferred: ValidatorIndex,
-        excluded: &ValidatorSet,
+        excluded: &SparseSet,
     ) -> Option<ValidatorIndex> {
         let is_open = |index, link: &Link| !excluded.contains(index) && self.is_open(now, link);
         let preferred_link = self.links.get(preferred.as_usize()).filter(|link| {
@@ -293,7 +293,7 @@ impl<C> Submitter<C> {
         }
         if !pending.tried.insert(to) {
             // Every available validator has been tried, so another round starts.
-            pending.tried = pending.expired_by;
+            pending.tried = pending.expired_by.clone();
             pending.tried.insert(to);
         }
         pending.attempt_count += 1;

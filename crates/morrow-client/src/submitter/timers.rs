@@ -157,7 +157,7 @@ impl<C> Submitter<C> {
         let has_healthy = self.links.iter().any(|link| self.is_healthy(now, link));
         while let Some(&(_, tag)) = self.delayed.first().filter(|(due_at, _)| *due_at <= now) {
             self.delayed.pop_first();
-            if self.pending.contains_key(&tag) {
+            if self.pending.get(&tag).is_some() {
                 self.waiting.insert(tag);
             }
         }
@@ -188,7 +188,7 @@ impl<C> Submitter<C> {
     }
 
     fn finish_timed_out(&mut self, now: Duration) {
-        while let Some((&tag, pending)) = self.pending.first_key_value()
+        while let Some((tag, pending)) = self.pending.get_first()
             && now.saturating_sub(pending.submitted_at) >= self.config.timeout
         {
             self.finish(tag, Outcome::Unknown(pending.cause));

@@ -174,7 +174,15 @@ impl Driver {
                     }
                 }
                 1.. = events.recv_many(&mut event_batch, MAX_QUEUED_EVENTS) => {
-                    event_batch.drain(..).for_each(|event| self.handle_event(event));
+                    for event in event_batch.drain(..) {
+                        let has_receipts = matches!(&event, StreamEvent::Inputs(inputs)
+                            if matches!(inputs.first(), Some(Input::Receipts { .. })));
+                        self.handle_event(event);
+                        // The outcomes of one message are still in the processor's cache.
+                        if has_receipts {
+                            self.drain_outputs();
+                        }
+                    }
                 }
                 Some((result, submissions)) = self.expiries.wait_for_proof() => {
                     self.finish_expiries(result, submissions);

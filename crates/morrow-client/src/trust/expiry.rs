@@ -1,6 +1,6 @@
 //! The rule for believing `expired`, which has no proof.
 
-use morrow_types::{Configuration, Network, ValidatorSet, get_fault_count};
+use morrow_types::{Configuration, Network, ValidatorIndex, ValidatorSet, get_fault_count};
 
 /// An expiry needs the claims of f + 1 distinct members. The client's clock takes no part in it.
 #[derive(Clone, Copy, Debug)]
@@ -29,10 +29,10 @@ impl ExpiryRule {
     }
 
     /// Returns how many validators must join `claimants`. Zero confirms the expiry.
-    pub fn count_missing_claims(&self, claimants: &ValidatorSet) -> usize {
+    pub fn count_missing_claims(&self, claimants: &[ValidatorIndex]) -> usize {
         let members = claimants
             .iter()
-            .filter(|index| self.members.contains(*index));
+            .filter(|index| self.members.contains(**index));
         self.honest_threshold.saturating_sub(members.count())
     }
 }
@@ -40,7 +40,7 @@ impl ExpiryRule {
 #[cfg(test)]
 mod tests {
     use morrow_crypto::Bls;
-    use morrow_types::{Genesis, Parameters, ValidatorIndex};
+    use morrow_types::{Genesis, Parameters};
 
     use super::*;
 
@@ -50,7 +50,7 @@ mod tests {
             |count, quorum| Genesis::deal::<Bls>(count, quorum, Parameters::default(), [1; 32]).0;
         let mut rule = ExpiryRule::new(&deal(4, 3).to_network());
         let count_missing = |rule: &ExpiryRule, ids: &[u16]| {
-            rule.count_missing_claims(&ids.iter().copied().map(ValidatorIndex).collect())
+            rule.count_missing_claims(&ids.iter().copied().map(ValidatorIndex).collect::<Vec<_>>())
         };
         assert_eq!(
             (count_missing(&rule, &[0, 1]), count_missing(&rule, &[4, 5])),
