@@ -6,17 +6,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import pytest
 import requests
 from gateway_pair import GatewayPair
 
 from devnet import TIMEOUT_S, VALIDATOR_COUNT, Devnet
 
 PAYMENT_COUNT = 200
-
-
-class ResentTransfersError(Exception):
-    pass
 
 
 def pay_batch(gateways: GatewayPair, amounts: range, lifetime_ms: int) -> Any:
@@ -36,8 +31,7 @@ def count_busy_answers(devnet: Devnet) -> int:
     return sum(map(int, re.findall(r'morrow_results_total{result="busy"} (\d+)', "".join(pages))))
 
 
-@pytest.mark.xfail(strict=True, raises=ResentTransfersError, reason="known issue")
-def test_known_issue_rejected_payments_are_not_sent_again(gateways: GatewayPair) -> None:
+def test_rejected_payments_are_not_sent_again(gateways: GatewayPair) -> None:
     devnet = gateways.devnet
     gateways.start_gateway(0)
     assert "receipt" in pay_batch(gateways, range(1, 2), 60_000)[0]
@@ -52,5 +46,4 @@ def test_known_issue_rejected_payments_are_not_sent_again(gateways: GatewayPair)
     time.sleep(5)
     earlier_count = count_busy_answers(devnet)
     time.sleep(10)
-    if (count := count_busy_answers(devnet) - earlier_count) > PAYMENT_COUNT:
-        raise ResentTransfersError(f"validators have refused {count} further copies")
+    assert count_busy_answers(devnet) - earlier_count <= PAYMENT_COUNT

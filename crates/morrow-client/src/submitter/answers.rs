@@ -11,6 +11,8 @@ use crate::{Outcome, UnknownCause};
 
 /// In units of Δ.
 const REFUSAL_TIMEOUT: u32 = 4;
+/// Each attempt of a transfer past its deadline costs the capacity of a lane.
+const PAST_DEADLINE_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 impl<C> Submitter<C> {
     pub(super) fn handle_inclusion(
@@ -199,6 +201,13 @@ impl<C> Submitter<C> {
         let unix_ms = transfer.get_id().get_created_ms()
             + horizon.saturating_sub(expires_at).as_millis() as u64;
         let is_late = reason == BusyReason::PastDeadline && transfer.is_past_deadline(unix_ms);
+        // Only a copy from before the deadline can have a receipt, which the first validator may hide.
+        if is_late
+            && let Some(pending) = self.pending.get_mut(&tag)
+            && pending.attempt_count > 1
+        {
+            pending.resumes_at = now + PAST_DEADLINE_RETRY_DELAY;
+        }
         if !is_early && !is_late {
             self.record_refusal(now, from, sent_at);
         }

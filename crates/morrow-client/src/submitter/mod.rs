@@ -155,6 +155,8 @@ struct Pending<C> {
     failover_failure_count: u32,
     failover_duration: Duration,
     attempt_count: u32,
+    /// No attempt starts before this time.
+    resumes_at: Duration,
     tried: SparseSet,
     /// The validators that have answered `expired`, and the members whose claims those were.
     expired_by: SparseSet,
@@ -402,6 +404,7 @@ impl<C> Submitter<C> {
             failover_failure_count: 0,
             failover_duration: Duration::ZERO,
             attempt_count: 0,
+            resumes_at: Duration::ZERO,
             tried: SparseSet::default(),
             expired_by: SparseSet::default(),
             expiry_claimants: SparseSet::default(),

@@ -101,10 +101,13 @@ impl<C> Submitter<C> {
         if pauses.mean_rate > 0.0 {
             let pause_seconds = (pauses.current_pause + elapsed).as_secs_f64()
                 - count / (PAUSE_RATE_FRACTION * pauses.mean_rate);
-            pauses.current_pause =
-                Duration::from_secs_f64(pause_seconds.max(0.0)).min(MAX_PAUSE * timeout);
-            pauses.forgotten_at =
-                (pauses.forgotten_at).max(now + PAUSE_MEMORY_FACTOR * pauses.current_pause);
+            let pause = Duration::from_secs_f64(pause_seconds.max(0.0)).min(MAX_PAUSE * timeout);
+            // A pause counts once the load resumes. The end of an overload is no reason to keep its excess.
+            if pause < pauses.current_pause {
+                pauses.forgotten_at =
+                    (pauses.forgotten_at).max(now + PAUSE_MEMORY_FACTOR * pauses.current_pause);
+            }
+            pauses.current_pause = pause;
         }
         let period = RATE_PERIOD * timeout;
         pauses.mean_rate =

@@ -101,6 +101,11 @@ impl<C> Submitter<C> {
             }
             let tag = self.choose_waiting_tag(now, oldest_tag);
             let pending = &self.pending[&tag];
+            if now < pending.resumes_at {
+                self.delayed.insert((pending.resumes_at, tag));
+                self.waiting.remove(&tag);
+                continue;
+            }
             if let Some(validator) = self.choose_validator(now, tag, pending) {
                 // A ceiling rises within a round trip. Asking a validator that has left this
                 // transfer unanswered would risk another timeout.
