@@ -75,6 +75,8 @@ Two slots are the floor: one for reports and one for echoes. I expected them to 
 
 ## Smaller statements
 
+`compact-statements.md` has the design that replaced this one.
+
 Statements were 3.5 of 7.8 MB/s with 49 validators crashed, and 9.5 of 14.9 MB/s with 200 ms blocks. Each validator names each batch twice, in 42 bytes.
 
 | Option | Bytes for both | Verdict |
