@@ -44,3 +44,25 @@ An observer stores an epoch's handover before its blocks, and archives had no ha
 network has ended there is none. Storing the blocks first would have needed no new format, but the observer would then serve them under
 the members of an earlier epoch, and a validator would resume that epoch from a filled directory. So version 3 of the archive starts with the handovers.
 An archive of epoch 0 is still written as version 2, which release 0.2.0 reads.
+
+## Runs on a loaded machine
+
+`scripts/measure-observer RATE 20 [MEMO_BYTES]` runs four validators, the load generator and the observer on one machine.
+These figures are from a release build on a shared 32-core AMD EPYC at a load average of 88 to 182. Times cover the whole command.
+Of six runs at 200,000/s, the validators sustained the rate in two, and lacked the CPU time in four.
+
+| Offered load for 20 s | 200,000/s, sustained | 200,000/s, not sustained | 2,000/s | 2,000/s with 4 KiB memos |
+|---|---|---|---|---|
+| Transfers | 4,000,000 | 4,000,000 | 40,000 | 40,000 |
+| Receipts per second, up to the last one | 191,000, 195,900 | 50,400 to 83,000 | 1,940 | 1,890 |
+| Lag behind a validator, median | 297, 423 ms | 75 to 126 ms | 14 ms | 75 ms |
+| Lag behind a validator, maximum | 339, 593 ms | 504 to 816 ms | 63 ms | 155 ms |
+| CPU time, with one client following | 8.0, 8.3 s | 8.3 to 9.1 s | 0.15 s | 1.2 s |
+| Peak memory | 189, 190 MiB | 140 to 179 MiB | 27 MiB | 74 MiB |
+| Catch up from an empty disk | 3.2, 3.7 s | 4.9 to 6.7 s | 0.20 s | 2.1 s |
+| Import an archive | 3.0, 3.4 s | 3.9 to 5.7 s | 0.20 s | 0.95 s |
+| Serve the log to `follow` | 1.3, 1.5 s | 2.4 to 3.1 s | 0.08 s | 0.60 s |
+| `morrow receipt` | 12 to 29 ms | 15 to 36 ms | 26 ms | 15 to 24 ms |
+| `morrow archive receipt` | 0.06 to 1.0 s | 0.06 to 2.7 s | 0.03 to 0.13 s | 0.05 to 0.30 s |
+
+At 200,000/s the observer uses 0.4 cores. It catches up at 600,000 to 1,260,000 transfers a second.
