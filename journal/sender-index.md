@@ -42,3 +42,20 @@ For that to help an idle key, its cursor must pass its own last payment, so `sub
 
 Clients used to learn the epoch from the claimants. "A header later than the id's range" is not enough either: for an old id, two hostile founders
 can show such a header from epoch 0. So the header must be recent by the client's clock, or the highest that two thirds of the listed validators send.
+
+## Implementation details
+
+`ListTransfers` finds one sender's transfers through an index that a low-priority thread derives from synced blocks, so no vote or receipt waits for it.
+The latest entries are in memory, about 4 MiB. They are written as a sorted file after 262,144 entries or 256 blocks, and 16 files are merged into one,
+up to 940 MB. A listing does one binary search in each file of its range, about 50 for each day at 20,000 transfers a second.
+
+Blocks without an index, such as those of an earlier release, are indexed from the newest downward at up to 500,000 transfers a second. Until then
+a listing reads them whole. While a volume with retention is low on space, they are indexed from the oldest upward, so that they can be pruned.
+
+The scrub reads every page, from the lowest file upward, and the periodic check notices a deleted or truncated file. Such a file no longer counts as a copy for `/safez`,
+and its heights are indexed again or fetched. A file that a read fails on is logged and kept. Its intact pages still answer for pruned blocks, and it returns to full use once that read succeeds.
+A start replaces a file that reaches above the stored blocks with its part below them, because a network that has lost those blocks reuses their heights.
+The original stays unused as `NAME.unconfirmed` until other files cover its heights.
+
+A validator that lacks both blocks and their entries, such as after a wipe or as a joiner, fetches the entries that f + 1 peers hold, also below a gap, at up to 1.6 MB/s. It needs the answers of 2f + 1 peers, or f + 1 that agree,
+so f liars can neither hide a sender nor add one. Each of those peers sends 16 bytes a sender. They may differ in a sender that has also paid in later blocks. Until that ends, the validator fails [`/safez`](../docs/operations.md#taking-a-validator-down).

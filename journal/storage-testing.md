@@ -85,3 +85,74 @@ The first test blocked every vote log's sync so that lanes would fill while no b
 a validator refuses transfers after two intervals and 60Δ without a block. The second used an interval of 60 s
 and passed in 16 s, by luck, since leaders propose at multiples of the interval. The test now waits for one to
 begin.
+
+## The rules that the tests check
+
+- A record is durable once `sync` returns. A group of appends costs one `fdatasync`. The vote log and
+  the data log share no file, so a vote never waits behind a write of transfers.
+- A failed write or sync is never retried, and the process stops. So does a sync of a deleted file, and a `votes.log` that was renamed.
+- A start trims a torn tail, and rewrites and syncs what is left of it. Everything that the validator
+  restores is durable, also after a kill or a failed sync.
+- A start logs each damaged segment and each trimmed tail. A damaged segment keeps its bytes, and nothing is appended to it. A validator fetches
+  the blocks that the damage hides, and an [observer](../docs/observer.md#damaged-segments) first recovers them from the file.
+- A start compares the files with the manifest, and a running validator repeats that every 10 s, or at most 2% of the time. It logs each segment or index file that is
+  missing, truncated or outdated, and each foreign index file. The validator is not [whole](../docs/monitoring.md#signals) until it has fetched their blocks.
+  It writes the index entries of its highest 2,048 blocks again from memory.
+- A start renames a damaged `epochs.log`, `evidence.log` or `evidence-copies.log` to `NAME.damaged-N`, logs that, and continues with the intact records. Each start searches those files
+  for further records, and stores the ones that verify against genesis. Until that start, commands that read a damaged log fail.
+- A read that fails with `EIO`, `EUCLEAN` or `EBADMSG` is tried three times, and then counts as damage. It never counts as a torn tail, and removes no bytes.
+  The periodic check takes back a block that has become readable again, also below a gap, unless a generation has abandoned it.
+  A gap can hide an undeclared rollback of a quorum, whose lost blocks then return.
+- Every read is checksummed. A damaged block is never served; the validator fetches it again. A
+  background scrub looks for damage. It runs downward and wraps around, from a random height at each
+  start, so frequent restarts still reach every block.
+- Keys, genesis, configuration, receipts, archives and ceremony files are written under a temporary
+  name, synced and renamed. Their directory is then synced, and so is the parent of each new directory.
+- Storage assumes that the disk honors flushes, and that a torn write leaves each byte old or new.
+
+A vote leaves after one sync. The [watermark](../docs/storage.md#format-version-5) that covers it becomes durable only with the next, so after a power cut, damage to that vote would look like a torn tail.
+`votes.log` therefore holds the log twice, and a start takes the longer copy. Only separate faults in both copies of that very vote, together with the power cut, could hide it.
+
+A new installation must set `retention_hours`. With `inf` nothing is deleted, so the disk fills at the network's rate, which hostile members can raise to the data budget. With a period, the validator prunes blocks that are that much
+older than its highest block, both by timestamp and at one block per `block_interval_ms`.
+A [jump of block time](../docs/clocks.md#retention) does not count, so a wrong clock deletes nothing.
+It never prunes the duplicate window, a block with an unexpired [early id](../docs/clocks.md#early-ids), an unordered batch, evidence, or a block that is not yet indexed or uploaded.
+Disk space is freed by deleting whole segments, at most 8 each time the manifest is written. A batch that is never ordered can keep
+up to 6 further segments on disk. Pruning cannot be undone by a longer period. A validator that
+recovers from a lost disk fetches only its retention period, and reports older blocks as pruned. With or without a period, it writes the blocks of a gap of 16 or more heights to
+separate *history segments*, and deletes each as soon as its blocks are pruned, so a recovery needs about one further segment of space.
+
+## Runs on a loaded machine
+
+`cargo run --release -p morrow-storage --example measure -- DIR`, on one thread of an AMD EPYC virtual
+machine with ext4 (no journal), while other work kept the load average between 18 and 42 on 32 cores.
+Each cell is the best and the worst of three runs, at the median unless stated. Blocks are one second
+apart, with 2,000 batches of 170-byte transfers. "Uncached" evicts the guest's page cache only.
+
+| | 20,000/s, 400 blocks | 200,000/s, 40 blocks |
+|---|---|---|
+| Append and sync 50 ms of batches | 0.8 to 0.9 ms | 2.2 to 3.9 ms |
+| Append and sync a block | 4.4 to 5.6 ms | 28 to 31 ms |
+| Start (6.6 and 8 million keys in the window) | 137 to 227 ms | 138 to 202 ms |
+| Start, uncached | 456 to 502 ms | 256 to 356 ms |
+| Receipts for 40% of the last 3 blocks, shuffled | 3.8 to 4.7 µs | 18 to 21 µs |
+| Receipt from any block | 40 to 43 µs | 27 to 38 µs |
+| Receipt from any block, uncached | 0.47 to 0.60 ms | 0.26 to 0.48 ms |
+| Absent id, new | 4.5 to 5.6 µs | 5.2 to 7.4 µs |
+| Absent id, from the middle of the history | 23 to 29 µs | 10 to 15 µs |
+| Reading chunks, million transfers/s | 4.9 to 5.2 | 15 to 23 |
+| Reading chunks, uncached | 1.3 to 4.1 | 3.0 to 4.3 |
+
+| Blocks of 2 transfers, at a load average of 100 to 160 | 1,000 blocks | 1,000,000 blocks |
+|---|---|---|
+| Start | 4.9 to 6.8 ms | 5.8 to 6.6 ms |
+| Receipt from any block | 19 to 27 µs | 43 to 47 µs |
+| Absent id, from the middle of the history | 28 to 40 µs | 40 to 42 µs |
+
+- Appending and syncing a vote takes 0.26 to 0.28 ms (p99 0.5 to 1.5 ms). Rewriting the vote log takes
+  5 to 6 ms for each 0.9 MiB of records, after a sync has been reported.
+- A block of 204 MB takes 128 to 205 ms to append and sync.
+- A start reads the keys of the duplicate window, 20 bytes each, so it grows with the transfer rate. It also opens every segment and index file, which the tables do not include.
+- If every block holds an id from each end of its range, an absent id costs 49 to 64 µs when new, and
+  0.43 to 0.61 ms when old.
+- Readers cache at most 16 MiB and 8 open files. The node clears both every second.
