@@ -56,6 +56,9 @@ The pause itself stays: a validator that no quorum needs must not slow the other
 | A standby validator waits longer while its own checks are slow | Tested, not timed. Waiting while reports still arrive was rejected, because hostile validators could send them one by one. |
 | Block streams are paced | 50 streams on 1 Gbit/s, release builds: the p99 fell from 2,492 to 1,179 ms, and the uplink from 125 to 53 MB/s. A ledger that catches up from a validator now gets at most 48 MB/s. |
 
+Two runs of `.ci/check-overload`, with 16 validators on one core, acknowledged 73 and 74% of the best step during the flood, at a p99 of 6.2 and 5.0 s. The target is 90% and 3 s.
+The first run failed the memory rule with a rise of 11%, at a load average of 340. Its cause was not found.
+
 ## The default budget stays
 
 150 simulated validators, one run each of 7 to 10 s:
@@ -75,5 +78,6 @@ At 470 Mbit/s, the slowest needed links are below the load, and clients shed 34%
 - **Binding on one late block.** A tester paused a needed validator for 2.5 s, and the rate fell below the offered load just when the backlog needed it. One false grant during any stall reached the floor.
 - **Receivers that applied a lower rate at once.** Data in flight then waited up to 4.6 s for admission.
 - **A gradual return of the headroom after congestion.** It changed no p99.
+- **Binding at once while the rate is still limited.** Three of four seeds of `large-memos` were unchanged, and one was worse. That p99 is sensitive to timing: unrelated changes moved seed 1 from 5.5 to 7.8 s, and then to 5.0 s.
 - **Real links that stay full.** With a needed link of 2 Mbit/s, the p99 was 16 to 18 s, and with 20 Mbit/s everywhere it was 7.5 s. Credit for clients changed neither. A window of 0.75 s keeps that link full, so votes are lost and views fail. Those losses also raised the measured round trip by up to 1.9 s, which widens the window.
   Pacing a congested lane below its delivered rate, and a minimum filter on the round trip, are the next things to try.
