@@ -58,3 +58,22 @@ A payment under a spelling's own id is now also searched after a generation. Tha
 | **A member approves a generation only one slot after its `prepare`** | Chosen. An honest approver has voted for the last block, so every derived id has expired. It costs up to six minutes of a manual procedure. Development networks and rehearsals do not wait. |
 
 Otherwise 10,000 seeds of 600 steps passed, before deadlines were added. Seed 383 failed only because the checker expected a forgotten payment among the lost ones. Eight weakenings are caught.
+
+## Measurements
+
+`scripts/measure-gateway-capacity` ran three times for each version, alternately, on an idle 32-core machine. The tuning has four parts, which were not measured alone: hexadecimal text without
+allocation, a cheaper hash for uniform keys, a filter without branches, and bounded threads instead of one for each batch.
+
+| | The engine | After the tuning |
+|---|---|---|
+| Paid of 1.2 million, at 100,000/s | 1.17 to 1.19 million | All |
+| p99 | 1,039 to 1,235 ms | 748 to 794 ms |
+| Processor time, and peak memory | 71 to 74 s, 1.3 to 1.5 GB | 66 to 69 s, 0.6 GB |
+| Paid of 3 million, at 300,000/s | 1.00 to 1.05 million | 1.22 to 1.31 million |
+
+Signing was about a third of an earlier profile, so a vectorized signer is the next gain. An account outside the cache of 200,000 needs three such multiplications: its key, the signature and the test of its mark.
+That probably explains why a five-minute run over a million accounts hit its 350 s limit. It printed nothing, so this is a guess.
+
+A rebuild reached 100,000 payments a second on four shared cores, a tenth of the goal. It fetches, verifies and applies one page after the other.
+
+A gateway of release 0.4.0 and two new ones paid the same 87,400 references on validators of 0.4.0, while one was paused, killed and restored. The log had each once, and the converted file gave equal receipts.
