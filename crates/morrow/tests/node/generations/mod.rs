@@ -65,6 +65,27 @@ impl TestNetwork {
         output.status.success()
     }
 
+    /// Prepares the stopped founders, and gives each every block that one has voted for. A stop can
+    /// leave their heights unequal, and the last block without a certificate.
+    fn catch_up_prepared_founders(&mut self) {
+        let voted_heights = (0..VALIDATOR_COUNT).map(|id| {
+            self.read_output(&format_step("prepare", id));
+            let report: serde_json::Value =
+                serde_json::from_slice(&self.read_file(&format!("channel/report-{id}.json")))
+                    .unwrap();
+            report["summary"]["voted_height"].as_u64().unwrap()
+        });
+        let height = voted_heights.max().unwrap();
+        for id in 0..VALIDATOR_COUNT {
+            self.read_output(&format_step(&format!("prepare --catch-up-to {height}"), id));
+        }
+        self.spawn_validators(0..VALIDATOR_COUNT);
+        for id in 0..VALIDATOR_COUNT {
+            self.wait_for_metric(id, "morrow_durable_height", height as f64);
+        }
+        self.stop_founders(Signal::TERM);
+    }
+
     /// Returns the id of the proposed generation.
     fn propose_generation(&self, flags: &str) -> String {
         let output = self.read_output(format!("{PROPOSE} {flags}").trim_end());
@@ -301,11 +322,11 @@ fn power_cut_under_load_and_more_than_f_wipes_lose_no_receipt() {
         "bench load --directory . --rate 500 --duration 6 --seed 1 --id-time-ms {}",
         UNIX_EPOCH.elapsed().unwrap().as_millis()
     );
-    let mut command =
-        network.create_client_command(&format!("{line} --timeout 1 --history history.jsonl"));
+    let mut command = network.create_client_command(&format!("{line} --history history.jsonl"));
     let load = std::thread::spawn(move || command.output().unwrap());
     wait_until("the load has receipts", || {
-        network.read_ordered_transfers().len() > 500
+        let history = std::fs::read_to_string(network.directory.path().join("history.jsonl"));
+        history.is_ok_and(|text| text.matches("acknowledged").count() > 500)
     });
     (0..4).for_each(|index| network.signal_validator(index, Signal::KILL));
     (0..4).for_each(|index| _ = network.wait_for_exit(index));
@@ -321,7 +342,7 @@ fn power_cut_under_load_and_more_than_f_wipes_lose_no_receipt() {
             receipts.map(|it| (it["id"].to_string(), it["sequence"].as_u64().unwrap())),
         )
     });
-    assert!(earlier.len() > 250, "{} receipts", earlier.len());
+    assert!(earlier.len() > 500, "{} receipts", earlier.len());
     assert!(earlier.is_subset(&repeated));
     network.check_common_log();
     for index in 0..4 {
@@ -436,7 +457,9 @@ fn generation_restores_a_sender_index_with_f_holders() {
 
 #[test]
 fn sender_index_is_installed_only_with_its_confirmed_digest() {
-    let network = create_network_with_one_index_holder();
+    let mut network = create_network_with_one_index_holder();
+    network.catch_up_prepared_founders();
+    network.run_script("rm -f validator-[012]/data/senders-*");
     let run_step = |index: usize, step: &str| {
         network.run_client(&format!(
             "recover {step} --channel channel --config validator-{index}/config.toml"
