@@ -54,3 +54,8 @@ Through nginx with `keepalive_requests 20`, all of 60,000 transfers were acknowl
 
 Signing is three quarters of the load generator's time. In the client itself, copies and searches of the tree of pending transfers came first. Each pending transfer held three sets of
 168 bytes, which nearly always have at most one member. Those are now 16 bytes each, and the tree is a queue that a tag indexes.
+
+In three alternating runs of 120,000 transfers, the client's threads took 2,165, 1,720 and 1,922 ms before, and 1,815, 1,522 and 1,650 ms after. The two builds also differ by unrelated commits.
+No build with LTO was timed.
+
+A transfer past its deadline now waits 30 s after its second attempt. The Python client still retries it until its timeout.
