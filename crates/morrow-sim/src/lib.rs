@@ -58,8 +58,8 @@ pub use scenario::{
     ProtocolSettings, Scenario, ScenarioError, ScheduledChange, Sharing, list_scenarios,
 };
 pub use search::{
-    Candidate, Evaluation, Objective, Scores, SearchOptions, list_search_behaviors,
-    search_strategies,
+    Candidate, Evaluation, Objective, Scores, SearchOptions, list_combinable_behaviors,
+    list_search_behaviors, search_strategies,
 };
 pub use shrink::{Shrunk, shrink};
 pub use sweep::{SweepControl, SweepSummary, get_current_scenario, run_strictly, sweep};

@@ -206,9 +206,9 @@ fn search_result_replays_and_does_not_depend_on_the_thread_count() {
             max_fault_count: 2,
             ..create_options(&behaviors, 2, thread_count)
         };
-        let best = search_strategies(&base, &options, |_, best| {
-            assert!(best.seeds.start >= next_seed);
-            next_seed = best.seeds.end;
+        let best = search_strategies(&base, &options, |_, ranking| {
+            assert!(ranking[0].seeds.start >= next_seed);
+            next_seed = ranking[0].seeds.end;
         })
         .unwrap();
         assert!(best.seeds.start >= next_seed);
@@ -228,6 +228,42 @@ fn search_result_replays_and_does_not_depend_on_the_thread_count() {
         replay.trace_hash,
         serial.get_worst_run(Objective::Latency).trace_hash
     );
+}
+
+#[test]
+fn search_of_the_first_minute_pairs_leaders_with_floods_and_ranks_by_the_median_run() {
+    let mut base = generate("withhold-votes", 0, 4, 500);
+    base.limit_to_first_minute();
+    let behaviors = [
+        Behavior::HideBlocks,
+        Behavior::FloodVotes,
+        Behavior::DeadlineCut,
+    ];
+    let options = SearchOptions {
+        objective: Objective::FirstMinute,
+        population_size: 12.try_into().unwrap(),
+        ..create_options(&behaviors, 1, 4)
+    };
+    let mut names = Vec::new();
+    let best = search_strategies(&base, &options, |generation, ranking| {
+        let better_half = ranking[..ranking.len() / 2].iter();
+        assert!(
+            better_half
+                .map(|entry| -entry.compute_scores().median_p99_ms)
+                .is_sorted()
+        );
+        for candidate in ranking.iter().map(|entry| &entry.candidate) {
+            assert!(generation > 0 || candidate.strategy.start_view == 5);
+            names.push(candidate.to_string());
+        }
+    })
+    .unwrap();
+    for pair in ["hide-blocks+flood-votes", "deadline-cut+flood-votes"] {
+        assert!(names.iter().any(|name| name.starts_with(pair)), "{names:?}");
+    }
+    let worst_run = best.get_worst_run(Objective::FirstMinute);
+    assert!((63_000.0..70_000.0).contains(&worst_run.duration_ms));
+    assert!(best.compute_scores().median_p99_ms < worst_run.latency_ms.get_percentiles().p99);
 }
 
 /// The search has no other behavior to switch to, so only a mutation can raise the p99.

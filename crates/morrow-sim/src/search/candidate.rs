@@ -2,11 +2,28 @@
 
 use std::ops::Range;
 
-use morrow_adversary::Strategy;
+use morrow_adversary::{Behavior, Strategy};
 use serde::Serialize;
 
 use crate::time::MILLISECOND;
-use crate::{Distribution, Fault, Report, Scenario};
+use crate::{Distribution, Fault, Report, Scenario, Sharing};
+
+/// The healthy blocks before the attack, so that it meets the full block interval.
+const WARMUP_BLOCK_COUNT: u64 = 3;
+
+impl Scenario {
+    /// Lets the strategy start after a warm-up, and measures only the minute after that.
+    pub fn limit_to_first_minute(&mut self) {
+        self.load.warmup_ms = WARMUP_BLOCK_COUNT * self.protocol.block_interval_ms;
+        (self.views, self.duration_seconds) =
+            (WARMUP_BLOCK_COUNT, self.load.warmup_ms.div_ceil(1_000) + 60);
+        (self.strategy, self.behavior) = (self.get_strategy(), None);
+        if let Some(strategy) = &mut self.strategy {
+            // The first view is due at once.
+            strategy.start_view = WARMUP_BLOCK_COUNT + 2;
+        }
+    }
+}
 
 /// What a search maximizes. Each is measured on the stable network, after the candidate's faults.
 #[derive(
@@ -24,6 +41,8 @@ use crate::{Distribution, Fault, Report, Scenario};
 pub enum Objective {
     /// The p99 from submission to receipt.
     Latency,
+    /// The median over the runs of their p99, for runs of [`Scenario::limit_to_first_minute`].
+    FirstMinute,
     /// The share of blocks that hostile validators propose.
     Leadership,
     /// The longest time between two durable blocks.
@@ -48,6 +67,21 @@ impl From<Strategy> for Candidate {
     }
 }
 
+/// Names the behaviors, and counts what else the candidate has.
+impl std::fmt::Display for Candidate {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let names = Vec::from_iter(self.strategy.iter_behaviors().map(Behavior::get_name));
+        write!(
+            formatter,
+            "{} (phases={} parameters={} faults={})",
+            names.join("+"),
+            self.strategy.phases.len(),
+            self.strategy.parameters.len(),
+            self.faults.len()
+        )
+    }
+}
+
 impl Candidate {
     pub(super) fn to_scenario(&self, base: &Scenario, seed: u64) -> Scenario {
         let mut scenario = Scenario {
@@ -57,6 +91,14 @@ impl Candidate {
             strategy: Some(self.strategy.clone()),
             ..base.clone()
         };
+        if self
+            .strategy
+            .iter_behaviors()
+            .any(Behavior::sends_bulk_data)
+        {
+            // Its data would fill the memory with one data log per validator.
+            scenario.sharing = Some(Sharing::Blocks);
+        }
         if !self.faults.is_empty() {
             // An outage delays transfers whatever the protocol does, so only its aftermath is scored.
             scenario.faults.extend(self.faults.iter().cloned());
@@ -73,14 +115,17 @@ impl Candidate {
 #[allow(missing_docs)]
 pub struct Scores {
     pub p99_ms: f64,
+    pub median_p99_ms: f64,
     pub hostile_block_percent: f64,
     pub max_block_gap_ms: f64,
 }
 
 impl Scores {
     fn from_run(run: &Report) -> Self {
+        let p99_ms = run.latency_ms.get_percentiles().p99;
         Self {
-            p99_ms: run.latency_ms.get_percentiles().p99,
+            p99_ms,
+            median_p99_ms: p99_ms,
             hostile_block_percent: run.stable_hostile_block_percent,
             max_block_gap_ms: run.max_block_gap_ms,
         }
@@ -90,6 +135,7 @@ impl Scores {
     fn get_rank(&self, objective: Objective) -> u64 {
         let score = match objective {
             Objective::Latency => self.p99_ms,
+            Objective::FirstMinute => self.median_p99_ms,
             Objective::Leadership => self.hostile_block_percent,
             Objective::Stall => self.max_block_gap_ms,
         };
@@ -101,8 +147,8 @@ impl std::fmt::Display for Scores {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(
             formatter,
-            "p99 {:.1} ms, hostile blocks {:.1}%, longest stall {:.1} ms",
-            self.p99_ms, self.hostile_block_percent, self.max_block_gap_ms
+            "p99 {:.1} ms, p99 of the median run {:.1} ms, hostile blocks {:.1}%, longest stall {:.1} ms",
+            self.p99_ms, self.median_p99_ms, self.hostile_block_percent, self.max_block_gap_ms
         )
     }
 }
@@ -126,11 +172,14 @@ impl Evaluation {
         latency_ms
     }
 
-    /// Returns the p99 over all runs, their mean hostile share and their longest stall.
+    /// Returns the p99 over all runs, their median p99, their mean hostile share and their longest stall.
     pub fn compute_scores(&self) -> Scores {
         let runs = self.runs.iter().map(Scores::from_run);
         let percent_sum: f64 = runs.clone().map(|run| run.hostile_block_percent).sum();
+        let mut p99s_ms = Vec::from_iter(runs.clone().map(|run| run.p99_ms));
+        p99s_ms.sort_by(f64::total_cmp);
         Scores {
+            median_p99_ms: p99s_ms[(p99s_ms.len() - 1) / 2].midpoint(p99s_ms[p99s_ms.len() / 2]),
             p99_ms: self.merge_latencies().get_percentiles().p99,
             hostile_block_percent: percent_sum / self.runs.len() as f64,
             max_block_gap_ms: runs.map(|run| run.max_block_gap_ms).fold(0.0, f64::max),

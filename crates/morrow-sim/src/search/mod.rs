@@ -26,6 +26,8 @@ const SURVIVOR_RATIO: usize = 4;
 const MAX_NICHE_SIZE: usize = 2;
 /// The final selection and the confirmation each use this many times the seeds of a generation.
 const CONFIRMATION_SEED_FACTOR: u64 = 8;
+/// A search of the first minute pairs every behavior with this many of the best ones.
+const FIRST_MINUTE_PARENT_COUNT: usize = 3;
 /// The limit on attempts per new strategy. An attempt fails if the population has its result.
 const MAX_ATTEMPT_COUNT: usize = 16;
 
@@ -48,46 +50,52 @@ pub struct SearchOptions {
     pub thread_count: NonZero<usize>,
 }
 
-/// Returns the behaviors that a strategy can combine and that are quick to simulate.
-pub fn list_search_behaviors() -> Vec<Behavior> {
-    let behaviors = Behavior::ALL.iter().copied();
+/// Returns the behaviors that a strategy can combine.
+pub fn list_combinable_behaviors() -> Vec<Behavior> {
+    let mut behaviors = Behavior::ALL.to_vec();
+    behaviors.retain(|behavior| !matches!(behavior, Behavior::Mixed | Behavior::Silent));
     behaviors
-        .filter(|behavior| {
-            behavior.is_drawable() && !matches!(behavior, Behavior::Mixed | Behavior::Silent)
-        })
-        .collect()
+}
+
+/// Returns those of them that are quick to simulate.
+pub fn list_search_behaviors() -> Vec<Behavior> {
+    let mut behaviors = list_combinable_behaviors();
+    behaviors.retain(|behavior| behavior.is_drawable());
+    behaviors
 }
 
 /// Searches the strategies of the Byzantine validators of `base`, on seeds from `base.seed` on.
 ///
 /// Returns the best one's evaluation on seeds that took no part in selecting it, or at once the
-/// first evaluation with a violation. `observe` gets each generation's number and best evaluation.
+/// first evaluation with a violation. `observe` gets each generation's number and ranking.
 pub fn search_strategies(
     base: &Scenario,
     options: &SearchOptions,
-    mut observe: impl FnMut(u16, &Evaluation),
+    mut observe: impl FnMut(u16, &[Evaluation]),
 ) -> Result<Evaluation, ScenarioError> {
     base.validate()?;
-    let mut population = vec![
-        base.get_strategy()
-            .ok_or(ScenarioError::NoAdversary)?
-            .into(),
-    ];
+    let first_strategy = base.get_strategy().ok_or(ScenarioError::NoAdversary)?;
+    let (start_view, parent_count) = match options.objective {
+        Objective::FirstMinute => (first_strategy.start_view, FIRST_MINUTE_PARENT_COUNT),
+        _ => (0, 1),
+    };
+    let mut population = vec![first_strategy.into()];
     for behavior in &options.behaviors {
         if *behavior == Behavior::Silent {
             return Err(StrategyError::CombinedSilence.into());
         }
-        insert_distinct(
-            &mut population,
-            create_strategy(*behavior, base.byzantine.len()).into(),
-        );
+        let mut strategy = create_strategy(*behavior, base.byzantine.len());
+        strategy.start_view = start_view;
+        insert_distinct(&mut population, strategy.into());
     }
     let mut mutator = Mutator {
         random: create_stream(base.seed, "search"),
         behaviors: &options.behaviors,
         base,
         max_fault_count: options.max_fault_count.into(),
-        view_count: base.views.try_into().unwrap_or(u32::MAX),
+        view_count: (base.get_nominal_duration_ms() / base.protocol.block_interval_ms)
+            .try_into()
+            .unwrap_or(u32::MAX),
     };
     let mut evaluator = Evaluator {
         base,
@@ -104,7 +112,10 @@ pub fn search_strategies(
     let single_behaviors = population.clone();
     for generation in 0..=options.generation_count {
         if generation == 1 {
-            add_combinations(&mut population, &options.behaviors);
+            for parent in archive.iter().take(parent_count) {
+                let pairs = list_pairs(parent, &options.behaviors, base.byzantine.len());
+                extend_distinct(&mut population, &pairs);
+            }
         }
         if generation > 0 {
             add_offspring(&mut population, &archive, population_size, &mut mutator);
@@ -125,7 +136,7 @@ pub fn search_strategies(
         }
         let mut ranking = evaluator.rank_candidates(&population, seed_count)?;
         evaluator.refine_ranking(&mut ranking, seed_count)?;
-        observe(generation, &ranking[0]);
+        observe(generation, &ranking);
         if ranking[0].has_violation() {
             return Ok(ranking.remove(0));
         }
@@ -181,18 +192,21 @@ fn select_survivors(ranking: Vec<Evaluation>, count: usize) -> Vec<Candidate> {
     survivors
 }
 
-/// Adds the best candidate with each of `behaviors` beside it. Few of them help, so random mutations
+/// Returns `parent` with each of `behaviors` beside it. Few of them help, so random mutations
 /// would take many generations to find one.
-fn add_combinations(population: &mut Vec<Candidate>, behaviors: &[Behavior]) {
-    for behavior in behaviors {
-        let mut candidate = population[0].clone();
-        for phase in &mut candidate.strategy.phases {
+fn list_pairs(parent: &Candidate, behaviors: &[Behavior], member_count: usize) -> Vec<Candidate> {
+    let create_pair = |behavior: &Behavior| {
+        let mut candidate = parent.clone();
+        let strategy = &mut candidate.strategy;
+        for phase in &mut strategy.phases {
             phase.lanes.push(*behavior);
         }
-        if candidate.strategy.validate().is_ok() {
-            insert_distinct(population, candidate);
+        for (parameter, value) in create_strategy(*behavior, member_count).parameters {
+            strategy.parameters.entry(parameter).or_insert(value);
         }
-    }
+        strategy.validate().is_ok().then_some(candidate)
+    };
+    behaviors.iter().filter_map(create_pair).collect()
 }
 
 fn add_offspring(

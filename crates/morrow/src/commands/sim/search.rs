@@ -5,8 +5,8 @@ use std::num::NonZero;
 use clap::builder::ArgPredicate;
 use morrow_adversary::Behavior;
 use morrow_sim::{
-    Evaluation, Objective, Scenario, SearchOptions, get_current_scenario, list_search_behaviors,
-    search_strategies,
+    Evaluation, Objective, Scenario, SearchOptions, get_current_scenario,
+    list_combinable_behaviors, list_search_behaviors, search_strategies,
 };
 use serde_json::json;
 
@@ -14,6 +14,8 @@ use super::selection::{Overrides, Source, parse_variant, to_usage_error};
 use super::sweep::print_progress;
 use crate::commands::attack::create_behavior_parser;
 use crate::output::{print_json, print_line};
+
+const PRINTED_CANDIDATE_COUNT: usize = 8;
 
 /// Searches for the worst combination of attacks, restarts and partitions, and prints a scenario file.
 /// Exits with 1 if that scenario breaks a promise
@@ -33,14 +35,19 @@ pub struct Arguments {
     validators: Option<usize>,
     #[command(flatten)]
     overrides: Overrides,
-    /// The behaviors to combine, separated by commas [default: all that are quick to simulate]
+    /// The behaviors to combine, separated by commas [default: all that are quick to simulate, or all for first-minute]
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = create_behavior_parser(), hide_possible_values = true)]
     behaviors: Option<Vec<Behavior>>,
-    /// What to maximize on the stable network: the p99, the hostile share of blocks or the longest gap between blocks
+    /// What to maximize on the stable network: the p99, the median run's p99 in the attack's first minute, the hostile share of blocks or the longest gap between blocks
     #[arg(long, value_parser = parse_variant::<Objective>(), default_value_t = Objective::Latency)]
     objective: Objective,
-    /// The limit on the restarts and partitions that the search adds to a run
-    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    /// The limit on the restarts and partitions that the search adds to a run; 0 for first-minute
+    #[arg(
+        long,
+        value_name = "COUNT",
+        default_value_t = 4,
+        default_value_if("objective", "first-minute", "0")
+    )]
     max_faults: u8,
     /// The number of generations after the first, which runs each behavior alone
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
@@ -69,16 +76,18 @@ fn set_search_default(argument: clap::Arg, value: &'static str) -> clap::Arg {
 
 pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let name = arguments.scenario.as_deref();
-    let base = Source::load(name.unwrap_or(Behavior::WithholdVotes.get_name()))?
+    let mut base = Source::load(name.unwrap_or(Behavior::WithholdVotes.get_name()))?
         .create_scenario(arguments.seed, arguments.validators, &arguments.overrides)
         .map_err(to_usage_error)?;
+    let mut default_behaviors = list_search_behaviors();
+    if arguments.objective == Objective::FirstMinute {
+        base.limit_to_first_minute();
+        default_behaviors = list_combinable_behaviors();
+    }
     let options = SearchOptions {
         objective: arguments.objective,
         max_fault_count: arguments.max_faults,
-        behaviors: arguments
-            .behaviors
-            .clone()
-            .unwrap_or_else(list_search_behaviors),
+        behaviors: arguments.behaviors.clone().unwrap_or(default_behaviors),
         generation_count: arguments.generations,
         population_size: arguments.population,
         seed_count: arguments.seeds,
@@ -88,13 +97,16 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         },
     };
     print_scenario_on_panic();
-    let print_generation = |generation, best: &Evaluation| {
+    let print_generation = |generation, ranking: &[Evaluation]| {
         let total = arguments.generations;
-        print_progress(&format!(
-            "generation {generation} of {total}: latency ms {}; {}",
-            best.merge_latencies(),
-            best.compute_scores()
-        ));
+        for entry in ranking.iter().take(PRINTED_CANDIDATE_COUNT) {
+            print_progress(&format!(
+                "generation {generation} of {total}: {}: latency ms {}; {}",
+                entry.candidate,
+                entry.merge_latencies(),
+                entry.compute_scores()
+            ));
+        }
     };
     let best = search_strategies(&base, &options, print_generation).map_err(to_usage_error)?;
     print_result(&base, &best, arguments)?;
