@@ -12,7 +12,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::file_payment::SharedFileGuard;
-use crate::log::{LogReader, Progress, find_first_height};
+use crate::log::{Head, LogReader, Progress, find_first_height};
 use crate::run::{Pass, PaymentRun, PredecessorLog};
 use crate::state_file::Durability;
 use crate::submissions::Submissions;
@@ -312,10 +312,25 @@ impl Payer {
 
     /// Returns the log's latest header, if it arrived recently and the record can pay after it.
     pub fn get_followed_header(&self) -> Option<LogHeader> {
+        let head = self.get_new_head()?;
+        (head.received_at.elapsed() < self.get_max_block_gap()).then_some(head.header)
+    }
+
+    fn get_new_head(&self) -> Option<Head> {
         let progress = self.log.watch_progress().borrow().clone();
-        let head = progress.head.filter(|_| !progress.needs_user())?;
-        (head.is_new && head.received_at.elapsed() < self.get_max_block_gap())
-            .then_some(head.header)
+        progress
+            .head
+            .filter(|head| head.is_new && !progress.needs_user())
+    }
+
+    /// On a slow network, one failed turn must not take every gateway out of service.
+    fn is_block_overdue(&self) -> bool {
+        self.get_new_head().is_none_or(|head| {
+            let allowance = head
+                .gaps
+                .get_stall_allowance(self.log.client.get_parameters());
+            head.received_at.elapsed() >= self.get_max_block_gap() + allowance
+        })
     }
 
     /// Returns `None` if a new payment would be sent at once.
@@ -329,7 +344,7 @@ impl Payer {
         {
             // This also stops the reading of blocks, so it comes before their age.
             Some(cause)
-        } else if self.get_followed_header().is_none() {
+        } else if self.is_block_overdue() {
             Some(UnreadyCause::NoRecentBlock)
         } else if !self.predecessors.iter().all(PredecessorLog::is_complete) {
             Some(UnreadyCause::BeforeCutover)

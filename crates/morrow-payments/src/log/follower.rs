@@ -328,7 +328,10 @@ impl LogFollower {
         match header.filter(|header| header.height < next_height) {
             Some(header) if head.is_some_and(|it| it.header.height >= header.height) => {}
             Some(header) if is_latest? => {
+                let mut gaps = head.map(|it| it.gaps).unwrap_or_default();
+                gaps.record_block(header.height, header.timestamp_ms);
                 head = Some(Head {
+                    gaps,
                     header,
                     received_at,
                     is_new,

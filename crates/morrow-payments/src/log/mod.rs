@@ -16,7 +16,7 @@ use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
 use morrow_client::{Client, SubmitterConfig, get_unix_ms};
-use morrow_types::{Height, LogHeader, Network};
+use morrow_types::{BlockGaps, Height, LogHeader, Network};
 pub use pruning::find_first_height;
 use quorum_read::QuorumReader;
 use tokio::sync::{Mutex, watch};
@@ -49,6 +49,7 @@ pub struct Head {
     pub received_at: Instant,
     /// False for an old block that may be the last of a stopped network.
     pub is_new: bool,
+    pub gaps: BlockGaps,
 }
 
 #[derive(Clone)]
