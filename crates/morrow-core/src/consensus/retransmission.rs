@@ -1,6 +1,7 @@
 //! Recovery from lost messages: resends, fetches, answers to peers, and the finalized chain.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_crypto::{Digest, ThresholdSignature};
 use morrow_types::{
@@ -107,14 +108,19 @@ impl Consensus {
     }
 
     /// A hostile leader can leave out f honest validators, so most peers may be unable or unwilling
-    /// to answer. The request goes to the proposal's voters once those include an honest one.
-    pub(super) fn fetch_proposal(&mut self, io: &Context, view: View, digest: Digest) {
+    /// to answer. The request goes to the proposal's voters once those include an honest one. It leaves by `time`.
+    pub(super) fn fetch_proposal(
+        &mut self,
+        io: &Context,
+        view: View,
+        digest: Digest,
+        time: Duration,
+    ) {
         if self.store.get_proposal(view, &digest).is_none() {
             let voters = (self.peer_votes.get_votes(view))
                 .and_then(|votes| votes.notarize_voters.get(&digest).copied())
                 .filter(|voters| voters.len() >= io.network.get_honest_threshold());
-            self.proposal_fetcher
-                .request((view, digest), voters, io.now);
+            self.proposal_fetcher.request((view, digest), voters, time);
         }
     }
 
@@ -197,7 +203,7 @@ impl Consensus {
         };
         let mut seed = finalization.signature.seed?;
         while view > parent_view {
-            self.fetch_proposal(io, view, digest);
+            self.fetch_proposal(io, view, digest, io.now);
             let Some(proposal) = self.store.get_proposal(view, &digest).cloned() else {
                 (self.ancestor_fetcher).request_chain(io, (view, digest), parent_view);
                 return None;

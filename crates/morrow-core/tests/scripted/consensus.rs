@@ -7,6 +7,7 @@ use morrow_crypto::{Digest, Forger};
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index, to_member};
+use crate::messages::{create_batch, create_child};
 
 fn create_first_proposal(cluster: &Cluster, offset_ms: u64) -> Proposal {
     let (timestamp_ms, network) = (cluster.get_now().unix_ms + offset_ms, cluster.network);
@@ -300,6 +301,44 @@ fn conflicting_votes_leave_evidence_that_survives_a_restart() {
         evidence[0].verify(&cluster.network, &cluster.verifier),
         Ok(())
     );
+}
+
+#[test]
+fn hidden_proposal_and_its_batches_are_fetched_before_the_finalization() {
+    let (mut cluster, hostile, honest) = start_without_leader(4, 1);
+    let (leader, view, target) = (hostile[0], View(1), honest[2]);
+    let parent = create_batch(leader, get_first_index(view), &[]);
+    let tip = create_child(parent.id, parent.id.index + 1, &[]);
+    let proposal = Arc::new(Proposal {
+        cut: vec![tip.id],
+        ..create_first_proposal(&cluster, 0)
+    });
+    let digest = proposal.compute_digest();
+    let notarize = Subject::Notarize {
+        view,
+        proposal: digest,
+    };
+    for message in [
+        Message::Batch(parent),
+        Message::Batch(tip),
+        Message::Propose { rank: 0, proposal },
+    ] {
+        for voter in &honest[..2] {
+            cluster.inject(leader, *voter, message.clone());
+        }
+    }
+    cluster.run_for(200);
+    assert!(!cluster.list_votes(target).contains(&notarize));
+    assert!(!cluster.list_certified(target).contains(&notarize));
+
+    cluster.set_filter(|_, _, _| false);
+    let finalization = cluster.certify(Subject::Finalize {
+        view,
+        proposal: digest,
+    });
+    cluster.inject(leader, target, Message::Certificate(finalization));
+    cluster.run_for(20);
+    assert!((cluster.list_votes(target).iter()).any(|vote| matches!(vote, Subject::Stored { .. })));
 }
 
 #[test]
