@@ -74,9 +74,7 @@ impl ModeSelector {
     pub fn get_mode(&self, io: &Context) -> Mode {
         if self.share_job_time > io.get_delay(OVERLOADED_JOB_TIME) {
             Mode::Overloaded
-        } else if io.now < self.short_interval_until
-            && (self.timing.x & 2 == 0 || self.get_block_period(io) < self.ticks.get_period())
-        {
+        } else if io.now < self.short_interval_until {
             Mode::ShortInterval
         } else {
             Mode::Normal

@@ -42,15 +42,6 @@ impl ProposalSchedule {
         self.due_ticks.front().copied()
     }
 
-    /// Returns the first due tick that a block with this `cutoff` would not serve.
-    pub fn find_unserved_tick(&self, io: &Context, cutoff: Duration) -> Option<Duration> {
-        let served_until = get_served_time(io, cutoff);
-        self.due_ticks
-            .iter()
-            .copied()
-            .find(|tick| *tick > served_until)
-    }
-
     /// Returns the next of `short_ticks` once it has passed, unless a block has served it.
     pub fn poll_tick(&mut self, io: &mut Context, short_ticks: &Ticks) -> Option<Duration> {
         if !io.poll_timer(Timer::BlockTick, self.next_tick) {
@@ -73,7 +64,11 @@ impl ProposalSchedule {
 
     /// Call when `view` is notarized. Its block has this `cutoff`, and must be final by `deadline`.
     pub fn serve_ticks(&mut self, io: &Context, view: View, cutoff: Duration, deadline: Duration) {
-        self.served_until = self.served_until.max(get_served_time(io, cutoff));
+        // The leader's clock may be a little ahead.
+        let tolerance = io
+            .get_delay(TICK_TOLERANCE)
+            .min(io.get_block_interval() / 4);
+        self.served_until = self.served_until.max(cutoff + tolerance);
         self.due_ticks.retain(|tick| *tick > self.served_until);
         self.unfinalized = Some((view, deadline));
     }
@@ -92,9 +87,4 @@ impl ProposalSchedule {
             self.due_ticks.push_front(Duration::ZERO);
         }
     }
-}
-
-/// Returns the latest tick that a block with this `cutoff` serves. The leader's clock may be a little ahead.
-fn get_served_time(io: &Context, cutoff: Duration) -> Duration {
-    cutoff + (io.get_delay(TICK_TOLERANCE)).min(io.get_block_interval() / 4)
 }

@@ -34,14 +34,6 @@ struct ViewTimes {
     rank_entered_at: Duration,
     /// Whether the quorum of `Ready` has taken so long that a health query was brought forward.
     is_start_late: bool,
-    has_nullify_vote: bool,
-}
-
-impl ViewTimes {
-    /// Returns the time up to which this view's block can serve ticks, once that is known.
-    fn get_cutoff(&self) -> Option<Duration> {
-        self.opened_at.into_iter().chain(self.omitted_since).min()
-    }
 }
 
 /// What decides when every timeout and deadline of a turn ends.
@@ -138,7 +130,8 @@ impl Pacemaker {
 
     /// Starts the wait for the finalization of `view`. Call before entering the next view.
     pub fn record_notarization(&mut self, io: &Context, view: View) {
-        let cutoff = (self.times.get_cutoff().filter(|_| view == self.view)).unwrap_or(io.now);
+        let times = (self.times.opened_at.into_iter()).chain(self.times.omitted_since);
+        let cutoff = (times.min().filter(|_| view == self.view)).unwrap_or(io.now);
         // Every validator has the notarization within Δ, and the finalize votes take another Δ.
         let deadline = io.now + self.get_delay(io, ROUND_TRIP);
         self.schedule.serve_ticks(io, view, cutoff, deadline);
@@ -189,14 +182,7 @@ impl Pacemaker {
             let stage = ViewStage::Ready;
             io.emit(Event::View { view, stage });
         }
-        if self.times.started_at.is_none()
-            && self.readiness.get_count()
-                >= (if self.timing.x & 4 != 0 {
-                    2 * io.network.get_honest_threshold() - 1
-                } else {
-                    io.network.quorum
-                })
-        {
+        if self.times.started_at.is_none() && self.readiness.get_count() >= io.network.quorum {
             self.times.started_at = Some(io.now);
             let stage = ViewStage::TimeoutStarted;
             io.emit(Event::View { view, stage });
@@ -204,25 +190,7 @@ impl Pacemaker {
         if self.is_ready() {
             self.open_view(io);
         }
-        self.announce_next_view(io);
         self.detect_late_start(io);
-    }
-
-    /// A tick that the current view cannot serve makes the next view due, however this one ends.
-    /// Announcing that now saves a round of `Ready` after each slow or skipped turn.
-    fn announce_next_view(&mut self, io: &mut Context) {
-        let wait = self.mode.get_batch_wait(io);
-        let is_due = if self.times.has_nullify_vote {
-            self.timing.x & 64 != 0 && self.get_due_tick().is_some()
-        } else {
-            self.timing.x & 32 != 0
-                && (self.times.get_cutoff())
-                    .and_then(|cutoff| self.schedule.find_unserved_tick(io, cutoff))
-                    .is_some_and(|tick| io.poll_timer(Timer::Ready, tick + wait))
-        };
-        if is_due && self.is_ready() {
-            self.readiness.announce(io, self.view.plus(1));
-        }
     }
 
     /// A late quorum of `Ready` is the first sign of slower links. Measuring them then saves the next view.
@@ -242,12 +210,8 @@ impl Pacemaker {
     /// Returns whether the count of ready validators has reached a threshold.
     pub fn receive_ready(&mut self, io: &Context, from: ValidatorIndex, view: View) -> bool {
         self.readiness.record_ready(from, view)
-            && [
-                io.network.get_honest_threshold(),
-                2 * io.network.get_honest_threshold() - 1,
-                io.network.quorum,
-            ]
-            .contains(&self.readiness.get_count())
+            && [io.network.get_honest_threshold(), io.network.quorum]
+                .contains(&self.readiness.get_count())
     }
 
     /// Returns whether this validator has announced `Ready` for the current view.
@@ -271,7 +235,6 @@ impl Pacemaker {
 
     /// Call after the own nullify vote. Announcing the next view now saves it one message delay.
     pub fn record_nullify_vote(&mut self, io: &mut Context) {
-        self.times.has_nullify_vote = true;
         if self.is_ready() && self.get_due_tick().is_some() {
             self.readiness.announce(io, self.view.plus(1));
         }
@@ -401,9 +364,6 @@ impl Pacemaker {
         let mut timeouts = self.get_timeouts(io);
         if !has_offer && self.get_age() <= GUARD_AGE {
             timeouts.unit = self.get_delay_estimate(io).max(timeouts.unit / 3);
-            if self.timing.x & 8 != 0 {
-                timeouts.unit = timeouts.unit * 2 / 3;
-            }
         }
         timeouts
     }

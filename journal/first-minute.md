@@ -1,0 +1,51 @@
+# The first minute of an attack
+
+Times are in ms, from the simulator with its machine model. No figure here is from real machines.
+
+## Where the time goes
+
+150 validators, 20,000 transfers/s, seed 1, and an attack from view 5 with ordinary links. One run of 60 s each, before the prefetch. Cells are p50 and p99.
+
+| Attack | Wait for the flush | Available | Proposable | Finalized | Sequenced | Durable | Receipt |
+|---|---|---|---|---|---|---|---|
+| `split-vote-silent` | 130, 262 | 168, 215 | 99, 220 | 380, 1,367 | 6, 22 | 122, 217 | 923, 1,954 |
+| `hide-blocks+flood-kinds` | 130, 262 | 168, 215 | 99, 195 | 408, 1,352 | 6, 99 | 121, 263 | 959, 1,930 |
+| `censor-stall` | 130, 262 | 168, 212 | 99, 174 | 338, 1,155 | 5, 20 | 118, 264 | 882, 1,746 |
+
+Half of the p99 is a pipeline of five rounds that each wait for the slowest of 101 machines. The other half is consecutive hostile turns. No small rule shortens either half much.
+
+## Each change alone
+
+The commit "Try faster turns behind timing.x" has them all. A full-size run takes ten minutes, so these have 16 validators at 100 transfers/s, with a term of 64 views and slower machines.
+Set A is 230 µs per packet and 18% preemption, with 6 to 10 seeds. Set B is 400 µs and 10%, with 16 to 20 seeds. Cells are mean p99s. In set A, a difference under about 100 is noise.
+
+| Change | Attack, set | Before | After | Verdict |
+|---|---|---|---|---|
+| Fetch a proposal and its batches at f + 1 votes | `hide-blocks`, B | 1,550 | 1,489 | **Kept** |
+| | The same, A | 1,628 | 1,660 | Noise, but the sequencing stage fell from 72 to 19. Without hidden data it is 18. |
+| | `deadline-cut`, A | 1,568 | 1,654 | Two of ten seeds had a longer stall, which I did not trace. |
+| Announce `Ready` for the next view once the current one cannot serve a due tick | `hide-blocks`, B | 1,550 | 1,531 | Too little. I expected 100 for each slow turn. |
+| Announce it after a skipped view too | `censor-stall`, B | 1,958 | 1,962 | Nothing. Set A had suggested 119. |
+| Time out after 2Δ without a proposal | `split-vote-silent`, A | 1,945 | 1,812 | A leader that proposes to half of the voters avoids it, and honest ones lose slack. |
+| A second flush in the short interval | The same | 1,945 | 1,980 | Worse |
+| A short interval of 2Δ | The same | 1,945 | 1,909 | Noise, for a quarter more views |
+| No short-interval mode with 200 ms blocks | No faults, A | 646 | 627 | Its earlier flush is what withheld reports need: |
+| | `withhold-votes`, A | 972 | 1,013 | so it stays. |
+
+At full size under `withhold-votes` (one run of 5 s each), the p99 was 976. Flushing 2.5Δ before the tick gave 1,030, and a leader's wait of 1.1Δ or 0.1Δ gave 999 and 1,209.
+
+| Not built | Reason |
+|---|---|
+| Optimistic proposals | The next leader is known only from a quorum of seed shares. While f validators withhold theirs, that quorum is the certificate. |
+| Skip leaders that withhold their votes | They would vote just after each quorum instead. |
+| Vote for a fetched proposal | A leader that one honest validator takes for inactive still keeps the notarization to itself. |
+| A guard that drops a stale candidate | It needs a proof that the rank was not confirmed. |
+| Proposing before the seed picks the leader | Not tried yet. It remains the only idea that removes the second half. |
+
+## Searching
+
+`sim search --objective first-minute` ran on set A with 18 behaviors, one seed and one generation. It chose `withhold-votes+flood-snapshots+repeat-shards`, whose median p99 on eight new seeds was 2,584.
+`stale-candidate` and its pairs came next. It was not run on the rules of release 0.4.0.
+
+A first search also scaled the cost of a byte by 150 / 16, and chose `release-backlog` with 3,894. That was an artifact: windows do not shrink with the network, and 150 validators had 1,318 at light load.
+So check a small network's winner at full size.
