@@ -32,6 +32,10 @@ Set A is 230 µs per packet and 18% preemption, with 6 to 10 seeds. Set B is 400
 | No short-interval mode with 200 ms blocks | No faults, A | 646 | 627 | Its earlier flush is what withheld reports need: |
 | | `withhold-votes`, A | 972 | 1,013 | so it stays. |
 
+With the prefetch, the full-size run of `hide-blocks+flood-kinds` had a p99 of 1,909 instead of 1,930, and a sequencing stage of 22 instead of 99.
+Reports then still carried digests. With tags, an ancestor that nobody has echoed cannot be guessed, and takes a round trip after the finalization.
+One run of 15 s with tags, at 48 validators, had a sequencing stage of 13 at p99 and 83 at most.
+
 At full size under `withhold-votes` (one run of 5 s each), the p99 was 976. Flushing 2.5Δ before the tick gave 1,030, and a leader's wait of 1.1Δ or 0.1Δ gave 999 and 1,209.
 
 | Not built | Reason |
@@ -45,7 +49,7 @@ At full size under `withhold-votes` (one run of 5 s each), the p99 was 976. Flus
 ## Searching
 
 `sim search --objective first-minute` ran on set A with 18 behaviors, one seed and one generation. It chose `withhold-votes+flood-snapshots+repeat-shards`, whose median p99 on eight new seeds was 2,584.
-`stale-candidate` and its pairs came next. It was not run on the rules of release 0.4.0.
+`stale-candidate` and its pairs came next, and `stale-candidate+flood-snapshots` had 2,058 in one full-size run. The search was not run on the rules of release 0.4.0.
 
 A first search also scaled the cost of a byte by 150 / 16, and chose `release-backlog` with 3,894. That was an artifact: windows do not shrink with the network, and 150 validators had 1,318 at light load.
 So check a small network's winner at full size.
