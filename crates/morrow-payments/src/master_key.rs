@@ -13,7 +13,7 @@ use morrow_types::{Network, Transfer, TransferError, TransferId, TransferRef};
 use parking_lot::RwLock;
 use zeroize::Zeroizing;
 
-use crate::Payment;
+use crate::{Payment, Reference};
 
 const MAX_NAME_BYTES: usize = 64;
 /// About 100 MB. Deriving a key or testing a mark costs as much as a signature.
@@ -22,7 +22,9 @@ const NONCE_LABEL: &[u8] = b"derived account";
 
 /// Text that is no [`AccountName`].
 #[derive(Debug, thiserror::Error)]
-#[error("expected 1 to {MAX_NAME_BYTES} ASCII letters, digits or punctuation marks")]
+#[error(
+    "expected 1 to {MAX_NAME_BYTES} ASCII letters, digits or punctuation marks, and no missing value such as null"
+)]
 pub struct InvalidAccountName;
 
 /// The name of a derived account. It is compared exactly, and is not sent.
@@ -34,7 +36,8 @@ impl FromStr for AccountName {
 
     fn from_str(text: &str) -> Result<Self, InvalidAccountName> {
         let is_valid = (1..=MAX_NAME_BYTES).contains(&text.len())
-            && text.bytes().all(|it| it.is_ascii_graphic());
+            && text.bytes().all(|it| it.is_ascii_graphic())
+            && text.parse::<Reference>().is_ok();
         is_valid
             .then(|| Self(text.into()))
             .ok_or(InvalidAccountName)

@@ -272,6 +272,7 @@ async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> 
         unknown.len()
     ))?;
     for LostPayment {
+        account,
         reference,
         id,
         height,
@@ -279,8 +280,9 @@ async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> 
     } in lost_payments
     {
         let reference = reference.map_or("of another copy".to_owned(), |it| format!("{it:?}"));
+        let account = account.map_or(String::new(), |name| format!(" of account {name}"));
         print_line(format_args!(
-            "lost      {reference}, id {id}, withdrawn from height {height}"
+            "lost      {reference}{account}, id {id}, withdrawn from height {height}"
         ))?;
     }
     for created in files {

@@ -117,6 +117,9 @@ impl FileArguments {
             self.check_row_end(&row)?;
             let has_account = !row.get_text("account").is_empty();
             let account = has_account.then(|| row.parse("account")).transpose()?;
+            if has_account {
+                (row.parse::<Reference>("account")?.normalize_cell()).context("invalid account")?;
+            }
             let reference = parse_new_reference(&row, &mut references)?;
             let payment = parse_payment(&row)?;
             totals.add_payment(&payment);

@@ -235,3 +235,22 @@ fn zero_amount_needs_a_flag_and_leaves_its_reference_unused() {
     assert_eq!(gateway.client.pay_reference("b", 0), (200, paid.1));
     account.assert_paid(&network, [0, 0, 2]);
 }
+
+#[test]
+fn missing_value_or_rounded_number_names_no_account() {
+    let network = TestNetwork::start(&[]);
+    let master = Account::generate_with_flags(&network, "bank", "--accounts");
+    for (name, expected) in [("null", "missing value"), ("2.1E+26", "has rounded")] {
+        let text = format!("account,reference,receiver,amount,currency\n{name},r1,KEY,1,EUR\n");
+        assert_failure(
+            &network.run_client(&master.write_csv(&network, &text)),
+            1,
+            expected,
+        );
+    }
+    let gateway = GatewayProcess::start(&network, &master, "");
+    let payment = create_payment_with("r1", json!({ "account": "undefined" }));
+    gateway
+        .client
+        .assert_error(PAYMENT, &payment, 400, "missing value");
+}

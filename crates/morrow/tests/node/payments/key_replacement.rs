@@ -164,3 +164,23 @@ fn lost_payment_of_a_predecessor_is_listed_until_the_successor_repays_it() {
     old.assert_paid(&network, []);
     new.assert_paid(&network, [1]);
 }
+
+#[test]
+fn lost_payment_of_a_replaced_master_key_names_its_account_until_it_is_repaid() {
+    let mut network = start_with_backups(&SHORT_LIFETIME);
+    let old = Account::generate_with_flags(&network, "old", "--accounts");
+    let payments = ["a", "b"].map(|name| old.format_single("r1", 1) + " --account " + name);
+    for payment in &payments {
+        network.run_json(payment);
+    }
+    let new =
+        Account::generate_with_flags(&network, "new", &(format_rotation(&old, 0) + " --accounts"));
+    restore_backups(&mut network);
+    network.run_json(&(replace_key_flag(&payments[0], &old, "new") + " --timeout 90"));
+    let output = network.read_output(new.format_command("reconcile", "").trim());
+    let lines = Vec::from_iter(output.lines().filter(|line| line.starts_with("lost")));
+    assert!(
+        lines.len() == 1 && lines[0].contains("\"r1\" of account b"),
+        "{output}"
+    );
+}
