@@ -78,7 +78,8 @@ impl EntryCodec {
             write_present(entry.field_digests.map(|it| it.0), bytes)?;
         }
         write_present(entry.has_random_id().then_some(entry.tag), bytes)?;
-        write_present(entry.reference.as_ref().map(Reference::as_str), bytes)?;
+        // `Reference::as_str` would omit the account.
+        write_present(entry.reference.as_ref().map(|it| &*it.0), bytes)?;
         match entry.settlement {
             Some(settlement) => settlement.sequence.serialize(bytes),
             None => (entry.needs_proof, entry.unfinished_file, &entry.competitors).serialize(bytes),
