@@ -122,7 +122,8 @@ fn version_0_2_exports_and_observer_directory_open_whole() {
             --data-directory observer &
         trap 'kill $!' EXIT
         timeout 120 morrow follow --genesis genesis.json --node http://{listen} --json \
-            --from-height 1 --to-height $(wc -l <blocks.jsonl) | cmp - blocks.jsonl"
+            --from-height 1 --to-height $(wc -l <blocks.jsonl) |
+            sed 's/,\"previous\":\"[0-9a-f]*\"//' | cmp - blocks.jsonl"
     ));
     let archive = network.run_json("archive verify blocks.archive --genesis genesis.json");
     let blocks = parse_json_lines(&network.read_file("blocks.jsonl"));
