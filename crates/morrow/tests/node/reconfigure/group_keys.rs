@@ -69,18 +69,27 @@ fn wiped_validator_takes_no_block_of_a_retired_key_above_its_handover() {
     assert!(network.get_metric(3, "morrow_durable_height") < first_height);
 }
 
-/// Writes the founders' reports to the channel `r`, after the catch-up that makes their heights equal.
+fn read_reported_height(network: &TestNetwork, id: usize, field: &str) -> u64 {
+    let report: serde_json::Value =
+        serde_json::from_slice(&network.read_file(&format!("r/report-{id}.json"))).unwrap();
+    report["summary"][field].as_u64().unwrap()
+}
+
+/// Writes the founders' reports to the channel `r`, after the catch-up that makes their durable heights equal.
 fn prepare_at_one_height(network: &mut TestNetwork) {
     let prepare_members = |network: &TestNetwork, flags: &str| {
         network.run_script(&format!("for id in 0 1 2 3; do morrow recover prepare --channel r --config validator-$id/config.toml {flags}; done"));
     };
     prepare_members(network, "");
-    let read_height = |id| {
-        let report: serde_json::Value =
-            serde_json::from_slice(&network.read_file(&format!("r/report-{id}.json"))).unwrap();
-        report["summary"]["voted_height"].as_u64().unwrap()
-    };
-    let height = (0..4).map(read_height).max().unwrap();
+    let heights = [0, 1, 2, 3].map(|id| read_reported_height(network, id, "durable_height"));
+    let (height, holder) = heights.into_iter().zip(0..).max().unwrap();
+    // Members 0 and 1 take no block from a peer with a new identity, so they need it as a file.
+    if heights[0].max(heights[1]) < height {
+        network.run_script(&format!(
+            "morrow archive export --genesis genesis.json --data-directory validator-{holder}/data --output blocks
+            morrow observe --directory . --data-directory validator-0/data --fill-validator 0 --to-height {height} --import blocks"
+        ));
+    }
     prepare_members(network, &format!("--catch-up-to {height}"));
     (0..4).for_each(|id| network.spawn(id, network.create_validator_command(id)));
     (0..4).for_each(|id| network.wait_for_metric(id, "morrow_durable_height", height as f64));
@@ -130,14 +139,28 @@ async fn generation_with_a_fresh_key_follows_the_loss_of_the_group_key() {
         "cp {share_directory}/configuration.json next.json"
     ));
     prepare_at_one_height(&mut network);
-    network.read_output(
-        "recover propose --genesis genesis.json --channel r --configuration next.json",
-    );
+    // The stop can leave a block with stored votes and no certificate, which the lost key can never make.
+    let kept_height = read_reported_height(&network, 0, "durable_height");
+    let voted_heights = [0, 1, 2, 3].map(|id| read_reported_height(&network, id, "voted_height"));
+    let mut propose =
+        "recover propose --genesis genesis.json --channel r --configuration next.json".to_owned();
+    if voted_heights.iter().any(|height| *height > kept_height) {
+        propose += &format!(" --kept-height {kept_height}");
+    }
+    network.read_output(&propose);
     let generation: Generation =
         serde_json::from_slice(&network.read_file("r/generation.json")).unwrap();
     let consent = format!("--channel r --id {}", generation.compute_id());
     for command in ["approve --admin-key admin-$id.key", "install"] {
-        network.run_script(&format!("for id in 0 1 2 3; do morrow recover {command} {consent} --config validator-$id/config.toml; done"));
+        for (id, voted_height) in voted_heights.into_iter().enumerate() {
+            let mut script = format!(
+                "id={id}; morrow recover {command} {consent} --config validator-$id/config.toml"
+            );
+            if voted_height > kept_height {
+                script += &format!(" --abandon-up-to {voted_height}");
+            }
+            network.run_script(&script);
+        }
     }
     network.read_output(&format!("recover install {consent} --genesis genesis.json"));
     network.start_validators(0..4);
