@@ -16,7 +16,11 @@ PAYMENT_COUNT = 200
 
 def pay_batch(gateways: GatewayPair, amounts: range, lifetime_ms: int) -> Any:
     deadline_ms = int(time.time() * 1000) + lifetime_ms
-    fields = {"receiver": "ab" * 32, "currency": "EUR", "expires_at_ms": deadline_ms}
+    fields: dict[str, Any] = {
+        "receiver": "ab" * 32,
+        "currency": "EUR",
+        "expires_at_ms": deadline_ms,
+    }
     return requests.post(
         f"http://{gateways.addresses[0]}/v1/batches",
         json={"payments": [{"reference": f"r{it}", "amount": it, **fields} for it in amounts]},
