@@ -75,10 +75,15 @@ async fn pruned_history_survives_lost_objects_and_the_loss_of_every_disk() {
         network.request_receipt(1, sender, id).await,
         Answer::Expired
     );
+    let started_at = std::time::Instant::now();
     network.wait_for_log(1, "filled all or part of a gap");
     // An absence is proven only once the whole gap is filled.
-    let started_at = std::time::Instant::now();
-    while let Answer::Busy(_) = network.request_receipt(1, PublicKey([9; 32]), id).await {
+    loop {
+        let answer = network.request_receipt(1, PublicKey([9; 32]), id).await;
+        if answer == Answer::Expired {
+            break;
+        }
+        assert_eq!(answer, Answer::Busy(morrow_api::BusyReason::Behind));
         assert!(started_at.elapsed() < TIMEOUT, "the gap is not filled");
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
