@@ -38,7 +38,16 @@ My first test of that started six commands together, and passed without the fix 
 
 I also assumed that reading the log to its end was enough. A restored state file with only a validator that was behind paid two rows four times, with the right creation time. A repeated reference is safe there,
 because its id has expired or is a duplicate, but a rewriting has a new id. A file now needs a quorum's height, or else a block that is recent by the local clock. Requiring the quorum would lock out a bank
-that lists only its own validator. A payment in the few seconds that count as recent can still be missed.
+that lists only its own validator. A payment in the few seconds that count as recent was still missed, even with a quorum listed.
+The quorum now comes first. Without it, a block must be later than the check's start plus the 2 s that a hostile leader can add.
+
+Once a gateway stored no attempts, a test paid twice: the gateway's `1001` waited in a paused validator's socket while a file paid `INV-1001`. No payment could be skipped, because a missing attempt only removes a refusal.
+
+| Option | Verdict |
+|---|---|
+| Store each attempt before it is sent | Each payment would wait for a disk again. |
+| An unsynced journal of attempts | Not built. It answers at once after a kill, but takes 800 MB a slot at 100,000/s, and a power cut still needs the wait below. |
+| **The file asks, through a counter in the summary** | A gateway stores its open attempts with its next commit. If it was killed or is paused, the file waits until its ids have expired. A lock on one byte tells which marks belong to killed gateways. |
 
 What remains needs a false statement or two writers that cannot see each other: a later time after the file was finished or the state file was restored, and a copy or a restored backup that sends
 a rewriting while the original's transfers can still be ordered. In the first case the input equals that of next month's file. In the second, neither copy has a payment to see.

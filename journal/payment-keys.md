@@ -22,4 +22,13 @@ The tags' secret is the token's signature over a fixed message, as the study pro
 so the state file also keeps a fingerprint of that secret. After a refused PIN no login follows, because a pool's retries would lock the token.
 
 A model that tested this imported a key file's seed into the token, to keep its address, and a reference was paid again under the new tags. A token's slots are now offset by its secret,
-so ids from a key file or another token count as unknown, and block it. The key file does not notice the token's ids, which look like those of `--id`.
+so ids from a key file or another token count as unknown, and block it.
+
+The other direction then paid twice in a test: the token's ids looked like those of `--id`. A key file can compute what an RFC 8032 token derives.
+
+| Option | Verdict |
+|---|---|
+| Check bits in a token's tag | With 16 of the 74 bits, 200 million tags collide with a probability of 7%. |
+| Block at any id with the token's time | One random id in 330,001 has it, so a program that shares the key would stop a gateway by chance. |
+| **Block if the key's first unknown id has it, and look each reference up under the token's tag too** | The lookup is exact, so the block can be lifted once the token has stopped. |
+| **`keygen` refuses a key that the token has not generated** | No log shows two first payments that are in flight together. This removes that case unless the user confirms an import. Replicas are not checked, because they get a copy of the key file. |

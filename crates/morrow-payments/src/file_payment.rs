@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use crate::decision::{Decision, record_attempt};
 use crate::engine::{Engine, HistoryMark, HistoryScan};
 use crate::file_rule::FileRule;
+use crate::payer::LogWait;
 use crate::{Order, Payer, PaymentStatus, StateFile, Timestamp, UnknownResult};
 
 /// Rows that are recorded, signed and sent together.
@@ -113,10 +114,11 @@ impl<'a> FilePayment<'a> {
     ) -> Result<Self> {
         let (state_file, started_at) = (payer.get_state_file(), Instant::now());
         let (mut checked, mut row_tags) = (Vec::new(), Vec::new());
+        let barrier = LogWait::new();
         for orders in chunks {
             let orders = orders?;
             let (mut statuses, tags) = payer
-                .run_check(orders.clone(), started_at)
+                .run_check(orders.clone(), started_at, Some(&barrier))
                 .await?
                 .into_check_results();
             if statuses.iter().all(Option::is_none) {

@@ -1,12 +1,16 @@
 //! Derives the id of a reference in each slot.
 
 use anyhow::{Result, ensure};
-use morrow_crypto::{Digest, PublicKey, SignedMessage, SigningKey, hash_parts, verify_signature};
+use morrow_crypto::{
+    Digest, PublicKey, Signature, SignedMessage, SigningKey, hash_parts, verify_signature,
+};
 use morrow_types::{MAX_ID_LEAD_MS, Network, TransferId};
 use zeroize::Zeroizing;
 
 use crate::payment::truncate_digest;
 use crate::{ExternalSigner, Reference};
+
+const TAG_KEY_DOMAIN: &[u8] = b"morrow/v1/reference-key";
 
 /// The 74 bits that all ids of one reference share, as the last ten bytes of the UUID.
 pub type Tag = [u8; 10];
@@ -17,12 +21,17 @@ pub struct TagKey(Zeroizing<[u8; 32]>);
 impl TagKey {
     pub fn new(key: &SigningKey) -> Self {
         let seed = Zeroizing::new(key.to_seed());
-        Self(hash_parts(&[b"morrow/v1/reference-key", &*seed]).0.into())
+        Self(hash_parts(&[TAG_KEY_DOMAIN, &*seed]).0.into())
+    }
+
+    /// Returns what [`Self::from_signer`] returns for a token that holds `key`.
+    pub fn from_imported_key(key: &SigningKey) -> Self {
+        Self::from_signature(key.sign(TAG_KEY_DOMAIN))
     }
 
     /// Every copy of the key gets the same signature, so no further secret must be shared.
     pub fn from_signer(signer: &dyn ExternalSigner) -> Result<Self> {
-        let (key, message) = (signer.get_public_key(), &b"morrow/v1/reference-key"[..]);
+        let (key, message) = (signer.get_public_key(), TAG_KEY_DOMAIN);
         let signature = signer.sign_message(message)?;
         ensure!(
             verify_signature(&SignedMessage {
@@ -32,7 +41,11 @@ impl TagKey {
             }) && signer.sign_message(message)? == signature,
             "the signatures of key {key} are invalid or not deterministic, so it cannot derive ids"
         );
-        Ok(Self(hash_parts(&[message, &signature.0]).0.into()))
+        Ok(Self::from_signature(signature))
+    }
+
+    fn from_signature(signature: Signature) -> Self {
+        Self(hash_parts(&[TAG_KEY_DOMAIN, &signature.0]).0.into())
     }
 
     /// Lets a state file notice a token that signs differently with the same key.

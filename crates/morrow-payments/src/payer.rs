@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use morrow_client::{Client, Lookup, ReceiptVerifier, get_unix_ms, is_recent};
-use morrow_types::{LogHeader, Network, Receipt};
+use morrow_client::{Client, Lookup, ReceiptVerifier, get_unix_ms};
+use morrow_types::{LogHeader, Receipt};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::file_payment::SharedFileGuard;
 use crate::log::{Head, LogReader, Progress, find_first_height};
@@ -22,9 +22,11 @@ use crate::{
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
-const QUORUM_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A block is overdue this long after two block intervals.
 const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
+
+/// The result of a wait for the log that runs once.
+pub(crate) type LogWait = OnceCell<Result<(), String>>;
 
 /// The settings of a [`Payer`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,7 +59,7 @@ pub struct Payer {
     policy: Arc<PaymentPolicy>,
     stores_receipts: bool,
     /// The result of the first wait for the end of the log.
-    catch_up: OnceCell<Result<(), String>>,
+    catch_up: LogWait,
     /// For how long reading the log was stalled. It counts toward the timeout of the next payments.
     stall_ms: AtomicU64,
     /// The highest block in which this payer has paid.
@@ -150,7 +152,7 @@ impl Payer {
     /// result is unchecked.
     pub async fn check_orders(&self, orders: Arc<[Order]>) -> Result<Vec<Option<PaymentStatus>>> {
         let started_at = self.log.timeout_started_at.unwrap_or_else(Instant::now);
-        Ok(self.run_check(orders, started_at).await?.statuses)
+        Ok(self.run_check(orders, started_at, None).await?.statuses)
     }
 
     pub(crate) fn create_run(&self, orders: Arc<[Order]>) -> PaymentRun<'_> {
@@ -161,29 +163,28 @@ impl Payer {
         run
     }
 
-    /// The timeout of the wait for the predecessors starts at `started_at`.
+    /// The timeout of the wait for the predecessors starts at `started_at`. The chunks of a file share `file_barrier`.
     pub(crate) async fn run_check(
         &self,
         orders: Arc<[Order]>,
         started_at: Instant,
+        file_barrier: Option<&LogWait>,
     ) -> Result<PaymentRun<'_>> {
-        let is_file = orders
-            .iter()
-            .any(|order| order.origin.get_file_time().is_some());
         let mut run = self.create_run(orders);
         run.check_predecessors(started_at).await?;
-        if self.catch_up.get() != Some(&Ok(())) {
+        let wait = file_barrier.unwrap_or(&self.catch_up);
+        if wait.get() != Some(&Ok(())) {
             run.decide_orders(Pass::Offline).await?;
         }
         if run.has_open_orders() {
             let read_log = async || {
                 let mut result = self.read_log().await;
-                if is_file && result.is_ok() {
-                    result = self.wait_until_current().await;
+                if file_barrier.is_some() && result.is_ok() {
+                    result = self.log.wait_for_earlier_payments().await;
                 }
                 result.map_err(|error| format!("{error:#}"))
             };
-            match self.catch_up.get_or_init(read_log).await {
+            match wait.get_or_init(read_log).await {
                 Ok(()) => run.decide_orders(Pass::Check).await?,
                 Err(message) => {
                     run.decide_orders(Pass::Offline).await?;
@@ -419,39 +420,6 @@ impl Payer {
             .wait_for_progress(|progress| progress.get_block_time() >= time);
         drop(timeout(max_wait, wait).await);
         self.log.watch_progress().borrow().get_block_time()
-    }
-
-    /// The network removes a repeat of a reference, but not a rewriting of it. So for a file, the last
-    /// block of a node that may be behind is not enough.
-    async fn wait_until_current(&self) -> Result<()> {
-        let (client, started_at) = (&self.log.client, Instant::now());
-        let network = Network {
-            parameters: client.get_parameters(),
-            ..*client.get_network()
-        };
-        let has_recent_block = |it: &Progress| {
-            it.head
-                .is_some_and(|head| is_recent(&network, &head.header))
-        };
-        let wait_for_quorum = async {
-            while self.log.wait_until_fresh().await.is_err() {
-                sleep(QUORUM_RETRY_DELAY).await;
-            }
-        };
-        let wait = async {
-            tokio::select! {
-                biased;
-                result = self.log.wait_for_progress(has_recent_block) => result.map(drop),
-                () = wait_for_quorum => Ok(()),
-            }
-        };
-        match self.log.run_with_timeout(started_at, wait).await {
-            Some(result) => result,
-            None => bail!(
-                "the listed nodes may be behind: no quorum confirms their last block, and its time {} is not recent by the local clock",
-                self.log.watch_progress().borrow().get_block_time()
-            ),
-        }
     }
 
     fn raise_paid_height(&self, run: &PaymentRun) {

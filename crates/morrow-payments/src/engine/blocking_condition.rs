@@ -22,12 +22,17 @@ pub enum BlockingCondition {
         "this key has signed transfers outside its token or with --id, such as id {0}, and the token would pay their references again. If it was imported from a key file, create a new key in the token, with that file as its --predecessor. If they paid no reference, run `morrow reconcile --ignore-unknown-ids {0}`"
     )]
     UsedOutsideToken(TransferId),
+    #[error(
+        "this key has paid from a PKCS#11 token, as with id {0}, and a reference that both send would be paid twice. Stop using the token, wait until blocks have been made for one slot, and run `morrow reconcile --ignore-unknown-ids {0}`"
+    )]
+    UsedInToken(TransferId),
 }
 
 impl BlockingCondition {
     pub fn from_unknown_id(account: &Account, id: TransferId) -> Self {
         match account.is_external() {
             true => Self::UsedOutsideToken(id),
+            false if account.is_token_id(&id) => Self::UsedInToken(id),
             false => Self::UnknownId(id),
         }
     }

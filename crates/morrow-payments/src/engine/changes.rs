@@ -16,7 +16,7 @@ pub enum Change {
     Trust(Arc<LogVerifier>),
     Page(Box<LogPage>),
     Outcomes(Outcomes),
-    /// A block with this timestamp was the end of the log after this process had started.
+    /// The end of the log was no later than about this time, after this process had started.
     EndOfLog(u64),
 }
 

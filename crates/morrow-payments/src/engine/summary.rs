@@ -42,6 +42,8 @@ pub struct Summary {
     pub interrupted_payments: BTreeMap<[u8; 12], [u8; 16]>,
     /// Whether any entry stems from format 1 or 2.
     pub has_random_ids: bool,
+    /// Whether any entry may be the payment of a token that holds this local key.
+    pub has_token_ids: bool,
     /// Earlier rows are forgotten.
     pub first_row_id: u64,
     pub next_row_id: u64,
@@ -52,8 +54,11 @@ pub struct Summary {
     /// The rows that the log has corrected, or that a generation has withdrawn.
     #[borsh(serialize_with = "encode_rows", deserialize_with = "decode_rows")]
     pub removed_rows: RangeSet<u64>,
-    /// The marks of the services that may have sent attempts that are not stored.
-    pub service_ids: BTreeSet<u64>,
+    /// The marks of the services that may have sent attempts that are not stored: by the id of each, the
+    /// latest `attempt_request_count` that it has answered.
+    pub service_marks: BTreeMap<u64, u64>,
+    /// How often a file's check has asked the services to store their attempts.
+    pub attempt_request_count: u64,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
@@ -214,6 +219,7 @@ impl Summary {
         Self {
             sender,
             has_random_ids: false,
+            has_token_ids: false,
             first_row_id: 1,
             next_row_id: 1,
             reference_window_ms: None,
@@ -223,7 +229,8 @@ impl Summary {
             current_network: None,
             may_lack_random_ids: false,
             interrupted_payments: BTreeMap::new(),
-            service_ids: BTreeSet::new(),
+            service_marks: BTreeMap::new(),
+            attempt_request_count: 0,
             unfinished_rows: RangeMap::new(),
             retirement: None,
             tag_key_fingerprint: None,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use morrow_client::{Client, ClientError, FollowConfig, TransferLister, is_recent};
+use morrow_client::{Client, ClientError, FollowConfig, TransferLister, get_unix_ms, is_recent};
 use morrow_types::{Height, LogHeader, LogPosition, Network, Receipt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -300,7 +300,8 @@ impl LogFollower {
                 engine.apply_change(Change::Trust(verifier))?;
                 engine.apply_change(Change::Page(page.into()))?;
                 if let Some(header) = end_of_log {
-                    engine.apply_change(Change::EndOfLog(header.timestamp_ms))?;
+                    engine
+                        .apply_change(Change::EndOfLog(header.timestamp_ms.max(get_unix_ms())))?;
                 }
                 Ok((
                     engine.get_cursor().next_height,

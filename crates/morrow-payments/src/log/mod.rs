@@ -1,6 +1,7 @@
 //! Keeps the record current with the log, and lets payments and lookups wait for that.
 
 pub(crate) mod continuity;
+mod file_barrier;
 mod follower;
 mod import;
 mod pruning;

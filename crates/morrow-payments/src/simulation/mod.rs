@@ -161,7 +161,7 @@ impl Simulation {
         let process = file.processes[index].insert(Process::start(account, &file.version));
         process.run_transaction(&mut file.version, |engine| {
             if is_alone {
-                engine.record_killed_services();
+                engine.record_killed_services(|_| false);
             }
             if index > 0 {
                 engine.set_service_id(rand::random());

@@ -27,6 +27,8 @@ pub struct Activity {
     failed_at: Option<Instant>,
     /// Whether the cursor has reached the key's cutover.
     pub is_retired: bool,
+    /// Whether this process is a service whose mark is stored.
+    pub has_service_mark: bool,
     /// Whether payments wait for no commit.
     pub defers_attempts: bool,
     /// Whether the latest commit that got the write lock has failed.
@@ -45,6 +47,7 @@ impl Activity {
     }
 
     pub fn record_engine(&mut self, engine: &Engine) {
+        self.has_service_mark |= engine.can_defer_attempts();
         self.is_retired = engine.find_passed_cutover(Timestamp(0)).is_some();
     }
 

@@ -21,6 +21,8 @@ use crate::payment::truncate_digest;
 
 /// Far above the bytes that SQLite locks.
 const PATH_BYTES: Range<i64> = 1 << 61..1 << 62;
+/// Each user also locks the byte of its random id, so that others notice its end.
+const USER_BYTES: Range<i64> = 1 << 59..1 << 60;
 
 /// The device and the inode.
 type FileId = (u64, u64);
@@ -38,6 +40,7 @@ struct OpenFile {
 /// It must outlive every connection to the database.
 pub struct InodeClaim {
     id: FileId,
+    user_id: i64,
     /// `None` only during the drop.
     descriptor: Option<File>,
 }
@@ -56,7 +59,18 @@ impl InodeClaim {
         claim.check_other_paths(offset)?;
         claim.set_lock(F_RDLCK, offset..offset + 1)?;
         claim.check_other_paths(offset)?;
+        claim.set_lock(F_RDLCK, claim.user_id..claim.user_id + 1)?;
         Ok(claim)
+    }
+
+    pub fn get_user_id(&self) -> u64 {
+        self.user_id.cast_unsigned()
+    }
+
+    /// Returns false only if the claim with `user_id` is known to have ended.
+    pub fn has_user(&self, user_id: u64) -> bool {
+        let offset = user_id.cast_signed();
+        offset == self.user_id || self.is_locked_by_other(offset..offset + 1).unwrap_or(true)
     }
 
     /// Returns a descriptor from which the database can be read without SQLite.
@@ -71,7 +85,11 @@ impl InodeClaim {
             .and_then(|it| it.unused_descriptors.pop());
         let descriptor = Some(unused.map_or_else(|| File::open(path), Ok)?);
         open_files.entry(id).or_default().claim_count += 1;
-        Ok(Self { id, descriptor })
+        Ok(Self {
+            id,
+            user_id: rand::random_range(USER_BYTES),
+            descriptor,
+        })
     }
 
     fn check_other_paths(&self, offset: i64) -> Result<()> {
@@ -101,7 +119,7 @@ impl InodeClaim {
 impl Drop for InodeClaim {
     fn drop(&mut self) {
         // After a failure the locks end with the descriptor.
-        let _ = self.set_lock(F_UNLCK, PATH_BYTES);
+        let _ = self.set_lock(F_UNLCK, USER_BYTES.start..PATH_BYTES.end);
         let mut open_files = lock_open_files();
         let open_file = open_files.entry(self.id).or_default();
         open_file.unused_descriptors.extend(self.descriptor.take());

@@ -48,7 +48,7 @@ pub struct Database {
     session: Arc<Mutex<Session>>,
     /// Closing the connections deletes the log, which must not reappear beside a restored file.
     _directory: SyncOnDrop,
-    _claim: InodeClaim,
+    claim: Arc<InodeClaim>,
     lock_file: LockFile,
 }
 
@@ -143,6 +143,7 @@ impl Database {
                 lock_file.confirm_stamp(stamp)?;
             }
         }
+        let claim = Arc::new(claim);
         let mut file = Self {
             session: Arc::new(Mutex::new(Session::open(
                 connect(&real_path)?,
@@ -150,24 +151,34 @@ impl Database {
             )?)),
             connection,
             _directory: directory,
-            _claim: claim,
+            claim: claim.clone(),
             lock_file,
         };
-        if is_adopted || is_alone {
+        let has_killed_service = |it: &mut Engine| {
+            !it.summary
+                .service_marks
+                .keys()
+                .all(|id| claim.has_user(*id))
+        };
+        if is_adopted || is_alone || file.query_flag(has_killed_service) {
             let migrated_paths = file.run_transaction(|engine| {
                 if is_adopted {
                     engine.adopt_network();
                 }
+                engine.record_killed_services(|id| claim.has_user(id));
                 if !is_alone {
                     return Ok(Vec::new());
                 }
-                engine.record_killed_services();
                 migration::copy_pending_files(path, engine)
             })?;
             migrated_paths.iter().try_for_each(fs::remove_file)?;
         }
         file.lock_file.admit_others()?;
         Ok(file)
+    }
+
+    pub fn get_user_id(&self) -> u64 {
+        self.claim.get_user_id()
     }
 
     /// The result must be dropped before the database.

@@ -40,6 +40,7 @@ use crate::{
 #[derive(Clone)]
 pub struct StateFile {
     pub(crate) account: Arc<Account>,
+    user_id: u64,
     threads: Arc<Threads>,
 }
 
@@ -66,6 +67,7 @@ impl StateFile {
         let file = file.context(description.clone())?;
         Ok(Self {
             account,
+            user_id: file.get_user_id(),
             threads: Threads::spawn(file, description)?.into(),
         })
     }
@@ -144,8 +146,9 @@ impl StateFile {
         stores_receipts: bool,
         reference_window: Option<Duration>,
     ) -> Result<()> {
+        let service_id = self.user_id;
         self.execute(move |engine| {
-            engine.set_service_id(rand::random());
+            engine.set_service_id(service_id);
             engine.summary.reference_window_ms =
                 reference_window.map(|it| u64::try_from(it.as_millis()).unwrap_or(u64::MAX));
             engine

@@ -91,9 +91,7 @@ impl StateFile {
                 Some(BlockingCondition::OtherNetwork(_)) => {
                     engine.summary.current_network = Some(engine.network_number);
                 }
-                Some(BlockingCondition::UnknownId(_) | BlockingCondition::UsedOutsideToken(_)) => {
-                    engine.summary.may_lack_random_ids = false
-                }
+                Some(_) => engine.summary.may_lack_random_ids = false,
                 None => {}
             }
             Ok(actual)

@@ -1,6 +1,7 @@
 //! One thread runs the jobs that wait for no write. Another runs the others, and stores the changes of all.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
@@ -163,14 +164,23 @@ impl Shared {
 
     fn run_commits(&self, mut database: Database, queue: &mpsc::Receiver<Option<Job>>) {
         let mut committed_at = Instant::now();
-        while let Ok(first) = queue.recv() {
+        loop {
+            let first = match queue.recv_timeout(COMMIT_INTERVAL) {
+                Ok(job) => job,
+                // A file may ask for the attempts of a service that no block reaches.
+                Err(RecvTimeoutError::Timeout) if self.activity.lock().has_service_mark => None,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => break,
+            };
             let delay = COMMIT_INTERVAL.saturating_sub(committed_at.elapsed());
             let first = first.or_else(|| queue.recv_timeout(delay).ok().flatten());
             let jobs = Vec::from_iter(
                 (first.into_iter()).chain(queue.try_iter().take(MAX_JOBS_PER_COMMIT).flatten()),
             );
             self.is_commit_requested.store(false, Ordering::SeqCst);
-            if !jobs.is_empty() || database.query_flag(Engine::check_for_changes) {
+            if !jobs.is_empty()
+                || database.query_flag(|it| it.check_for_changes() || it.has_attempt_request())
+            {
                 self.commit_jobs(&mut database, jobs);
                 committed_at = Instant::now();
             }
@@ -196,7 +206,7 @@ impl Shared {
                 result
             })?;
             self.activity.lock().record_engine(engine);
-            Ok(())
+            engine.answer_attempt_request()
         });
         self.activity.lock().record_end(result.as_ref().err());
         replies.extend(jobs.map(|job| job(None).0));

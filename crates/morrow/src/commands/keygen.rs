@@ -41,6 +41,9 @@ pub struct Arguments {
     /// pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY&pin-source=FILE
     #[arg(long, value_name = "URI", conflicts_with = "accounts")]
     pkcs11: Option<String>,
+    /// Accept a key that the token has not generated. You confirm that no key file with its seed will pay
+    #[arg(long, requires = "pkcs11")]
+    allow_imported_key: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -152,7 +155,7 @@ impl Arguments {
         retiring_keys: &mut Vec<RetiringKey>,
     ) -> Result<AccountKey> {
         let secret = match &self.pkcs11 {
-            Some(uri) => Secret::from_token(uri)?,
+            Some(uri) => Secret::from_token(uri, self.allow_imported_key)?,
             None if self.accounts => Secret::Master(SigningKey::from_seed(rand::random())),
             None => Secret::Local(SigningKey::from_seed(rand::random())),
         };

@@ -61,6 +61,13 @@ impl TokenSigner {
         Ok(signer)
     }
 
+    /// Returns whether this token has generated the key, so that no key file has its seed.
+    pub fn has_generated_key(&self) -> Result<bool> {
+        let (session, private_key) = self.take_session()?;
+        let attributes = session.get_attributes(private_key, &[AttributeType::Local])?;
+        Ok(attributes == [Attribute::Local(true)])
+    }
+
     fn lock_pool(&self) -> MutexGuard<'_, Pool> {
         self.pool.lock().unwrap_or_else(PoisonError::into_inner)
     }

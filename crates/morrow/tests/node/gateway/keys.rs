@@ -85,64 +85,107 @@ fn each_derived_account_pays_a_reference_once_also_after_a_restore() {
     assert_eq!(transfers.iter().filter(|it| it["amount"] != 9).count(), 101);
 }
 
+/// A SoftHSM token with the label `bank`, in the directory of a network.
+struct Token<'a>(&'a TestNetwork);
+
+impl<'a> Token<'a> {
+    fn create(network: &'a TestNetwork) -> Self {
+        network.run_script(
+            "umask 077; mkdir tokens; echo 1234 > pin; echo 4321 > wrong-pin
+             echo directories.tokendir = $PWD/tokens > softhsm.conf
+             SOFTHSM2_CONF=softhsm.conf softhsm2-util --init-token --free --label bank --pin 1234 --so-pin 5678",
+        );
+        Self(network)
+    }
+
+    /// Imports the seed of `account`, and returns the command that names it in the key file `LABEL.key`.
+    fn import_key(&self, account: &Account, label: &str) -> String {
+        let key_file = self.0.read_file(&format!("{}.key", account.name));
+        let key_file: Value = serde_json::from_slice(&key_file).unwrap();
+        let encoded = PKCS8_PREFIX.to_owned() + key_file["secret_key"].as_str().unwrap();
+        self.0.write_file("key.der", hex::decode(encoded).unwrap());
+        self.0.run_script(&format!(
+            "openssl pkey -inform DER -in key.der -out key.pem
+             SOFTHSM2_CONF=softhsm.conf softhsm2-util --import key.pem --token bank --label '{label} key' --id {} --pin 1234",
+            hex::encode(label)
+        ));
+        format!(
+            "keygen --output {label}.key --allow-imported-key --pkcs11 pkcs11:token=bank;object={label}%20key?module-path={SOFTHSM_MODULE}&pin-source={}/pin",
+            self.0.directory.path().display()
+        )
+    }
+
+    fn run_client(&self, line: &str) -> std::process::Output {
+        let mut command = self.0.create_client_command(&format!("{line} --json"));
+        let config_path = self.0.directory.path().join("softhsm.conf");
+        command.env("SOFTHSM2_CONF", config_path).output().unwrap()
+    }
+
+    #[track_caller]
+    fn run_json(&self, line: &str) -> Vec<Value> {
+        let output = self.run_client(line);
+        assert!(output.status.success(), "{output:?}");
+        parse_json_lines(&output.stdout)
+    }
+}
+
+#[test]
+fn key_file_repeats_no_payment_of_a_token_with_its_seed() {
+    let network = TestNetwork::start(&[]);
+    let (token, account) = (Token::create(&network), Account::generate(&network, "bank"));
+    token.run_json(&token.import_key(&account, "imported"));
+    let command = account.format_single("r1", 1);
+    let original = token.run_json(&command.replace("bank.key", "imported.key"));
+    let output = network.run_client(&command);
+    account.assert_paid(&network, [1]);
+    assert!(output.status.success(), "{output:?}");
+    let flag = format!(
+        "--ignore-unknown-ids {}",
+        original[0]["id"].as_str().unwrap()
+    );
+    assert_failure(
+        &network.run_client(&account.format_single("r2", 2)),
+        1,
+        &flag,
+    );
+    network.run_json(&account.format_command("reconcile", &flag));
+    assert_eq!(network.run_json(&command)[0]["id"], original[0]["id"]);
+    assert_failure(
+        &network.run_client(&account.format_single("r1", 5)),
+        1,
+        "other contents",
+    );
+    network.run_json(&account.write_rows(&network, 1..=2));
+    account.assert_paid(&network, 1..=2);
+}
+
 #[test]
 fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
     let network = TestNetwork::start(&SHORT_LIFETIME);
-    let directory = network.directory.path();
-    network.write_file(
-        "softhsm.conf",
-        format!("directories.tokendir = {}/tokens\n", directory.display()),
-    );
-    network.run_script(
-        "umask 077; mkdir tokens; echo 1234 > pin; echo 4321 > wrong-pin; export SOFTHSM2_CONF=softhsm.conf
-         softhsm2-util --init-token --free --label bank --pin 1234 --so-pin 5678
-         openssl genpkey -algorithm ed25519 -out key.pem
-         softhsm2-util --import key.pem --token bank --label 'main key' --id 01 --pin 1234",
-    );
-    let run = |line: &str| {
-        let mut command = network.create_client_command(&format!("{line} --json"));
-        command
-            .env("SOFTHSM2_CONF", directory.join("softhsm.conf"))
-            .output()
-            .unwrap()
-    };
-    let run_json = |line: &str| {
-        let output = run(line);
-        assert!(output.status.success(), "{output:?}");
-        parse_json_lines(&output.stdout)
-    };
+    let (directory, token) = (network.directory.path(), Token::create(&network));
     let old = Account::generate_before_slot_end(&network, "old");
     let old_command = old.write_rows(&network, 1..=300);
     network.run_json(&old.write_rows(&network, 1..=3));
-    let keygen = format!(
-        "keygen --output new.key --pkcs11 pkcs11:token=bank;object=main%20key?module-path={SOFTHSM_MODULE}&pin-source={}/pin",
-        directory.display()
-    );
+    let keygen = token.import_key(&Account::generate(&network, "unused"), "new");
     for (text, replacement, expected) in [
         ("/pin", "/wrong-pin", "refused the PIN"),
         ("pin-source", "pin-value", "must not hold the PIN"),
-        ("main%20key", "other", "matches 0"),
+        ("new%20key", "other", "matches 0"),
         ("token=bank", "token=other", "0 tokens"),
+        ("--allow-imported-key", "", "was not generated in"),
     ] {
-        assert_failure(&run(&keygen.replace(text, replacement)), 1, expected);
+        assert_failure(
+            &token.run_client(&keygen.replace(text, replacement)),
+            1,
+            expected,
+        );
     }
-    let key_file: Value =
-        serde_json::from_slice(&network.read_file(&format!("{}.key", old.name))).unwrap();
-    let encoded = PKCS8_PREFIX.to_owned() + key_file["secret_key"].as_str().unwrap();
-    network.write_file("old.der", hex::decode(encoded).unwrap());
-    network.run_script(
-"openssl pkey -inform DER -in old.der -out old.pem
-         SOFTHSM2_CONF=softhsm.conf softhsm2-util --import old.pem --token bank --label old --id 02 --pin 1234");
-    run_json(
-        &keygen
-            .replace("new.key", "imported.key")
-            .replace("main%20key", "old"),
-    );
+    token.run_json(&token.import_key(&old, "imported"));
     let command = old
         .format_single("r1", 1)
         .replace(&format!("{}.key", old.name), "imported.key");
-    assert_failure(&run(&command), 1, "outside its token");
-    let key = run_json(&format!(
+    assert_failure(&token.run_client(&command), 1, "outside its token");
+    let key = token.run_json(&format!(
         "{keygen} --genesis genesis.json --predecessor {}.key --cutover {}",
         old.name,
         Timestamp(get_unix_ms())
@@ -156,10 +199,11 @@ fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
         new.read_state(),
         old_command.replace(&format!("{}.key", old.name), "new.key"),
     );
-    wait_for_time(get_id_time(&run_json(&command)[299]) + 10_500);
+    wait_for_time(get_id_time(&token.run_json(&command)[299]) + 10_500);
     new.restore_state(&backup);
     assert!(
-        run_json(&command)
+        token
+            .run_json(&command)
             .iter()
             .all(|it| it["is_recorded"] == true)
     );

@@ -6,6 +6,7 @@ mod conflicts;
 mod credentials;
 mod deadlines;
 mod faults;
+mod files;
 mod incoming;
 mod keys;
 mod node_lists;

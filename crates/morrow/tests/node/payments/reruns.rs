@@ -217,7 +217,17 @@ fn dry_run_prints_totals_that_must_cover_each_currency() {
 
 #[test]
 fn restored_state_file_pays_no_rewriting_on_the_word_of_a_validator_that_is_behind() {
-    let mut network = TestNetwork::start(&[]);
+    assert_lagging_validator_is_refused(TestNetwork::start(&[]), false);
+}
+
+#[test]
+fn recent_block_does_not_show_that_a_validator_has_every_payment() {
+    // A block then counts as recent for 30 s.
+    let network = TestNetwork::start(&["--delay-bound-ms", "3000"]);
+    assert_lagging_validator_is_refused(network, true);
+}
+
+fn assert_lagging_validator_is_refused(mut network: TestNetwork, may_be_recent: bool) {
     let account = Account::generate(&network, "bank");
     let backup = account.read_state();
     network.read_blocks(3, 3);
@@ -231,8 +241,11 @@ fn restored_state_file_pays_no_rewriting_on_the_word_of_a_validator_that_is_behi
         network.stop_validator(index, Signal::TERM);
     }
     network.spawn(3, network.create_validator_command(3));
+    wait_until("the validator listens", || {
+        std::net::TcpStream::connect(network.get_address(3, 1)).is_ok()
+    });
     wait_until("the last block is old", || {
-        !morrow_client::is_recent(&network.get_network(), &header)
+        may_be_recent || !morrow_client::is_recent(&network.get_network(), &header)
     });
     account.restore_state(&backup);
     let flags = format!(
@@ -240,11 +253,8 @@ fn restored_state_file_pays_no_rewriting_on_the_word_of_a_validator_that_is_behi
         network.get_address(3, 1)
     );
     let output = network.run_client(&(account.write_equal_rows(&network, &["b"]) + &flags));
-    assert!(
-        parse_json_lines(&output.stdout)[0]["id"].is_null(),
-        "{output:?}"
-    );
     assert_failure(&output, 1, "may be behind");
+    assert!(parse_json_lines(&output.stdout)[0]["id"].is_null());
 }
 
 #[test]
