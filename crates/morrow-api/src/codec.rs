@@ -119,18 +119,29 @@ impl BoundedMessage for proto::SubmitBatchResponse {
     }
 }
 
+fn count_fields(mut bytes: &[u8]) -> Result<usize, prost::DecodeError> {
+    let mut field_count = 0;
+    while !bytes.is_empty() {
+        let (tag, wire_type) = prost::encoding::decode_key(&mut bytes)?;
+        prost::encoding::skip_field(wire_type, tag, &mut bytes, Default::default())?;
+        field_count += 1;
+    }
+    Ok(field_count)
+}
+
 impl BoundedMessage for proto::SubmitBatchRequest {
-    fn count_entries(mut bytes: &[u8]) -> Result<usize, prost::DecodeError> {
-        let mut field_count = 0;
-        while !bytes.is_empty() {
-            let (tag, wire_type) = prost::encoding::decode_key(&mut bytes)?;
-            prost::encoding::skip_field(wire_type, tag, &mut bytes, Default::default())?;
-            field_count += 1;
-        }
-        Ok(field_count)
+    fn count_entries(bytes: &[u8]) -> Result<usize, prost::DecodeError> {
+        count_fields(bytes)
     }
 }
 
+impl BoundedMessage for proto::ListMemberRecordsResponse {
+    fn count_entries(bytes: &[u8]) -> Result<usize, prost::DecodeError> {
+        count_fields(bytes)
+    }
+}
+
+impl BoundedMessage for proto::ListMemberRecordsRequest {}
 impl BoundedMessage for proto::SubmitRequest {}
 impl BoundedMessage for proto::TransferResult {}
 impl BoundedMessage for proto::GetReceiptRequest {}

@@ -130,6 +130,13 @@ impl Membership for MembershipService {
         Ok(Response::new(proto::SubmitPackageResponse {}))
     }
 
+    async fn list_member_records(
+        &self,
+        _: Request<proto::ListMemberRecordsRequest>,
+    ) -> Result<Response<proto::ListMemberRecordsResponse>> {
+        Ok(Response::new(Default::default()))
+    }
+
     async fn get_membership(
         &self,
         _: Request<proto::GetMembershipRequest>,

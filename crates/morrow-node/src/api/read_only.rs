@@ -165,6 +165,15 @@ impl Membership for HandoverService {
         Err(Status::unimplemented(SUBMISSION_ERROR))
     }
 
+    async fn list_member_records(
+        &self,
+        _: Request<proto::ListMemberRecordsRequest>,
+    ) -> RpcResult<proto::ListMemberRecordsResponse> {
+        Err(Status::unimplemented(
+            "an observer holds no member records; ask a validator",
+        ))
+    }
+
     async fn get_membership(
         &self,
         _: Request<proto::GetMembershipRequest>,

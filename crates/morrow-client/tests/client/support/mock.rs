@@ -567,6 +567,13 @@ impl Membership for MockValidator {
         Err(Status::unimplemented("the tests submit no package"))
     }
 
+    async fn list_member_records(
+        &self,
+        _: Request<proto::ListMemberRecordsRequest>,
+    ) -> tonic::Result<Response<proto::ListMemberRecordsResponse>> {
+        Err(Status::unimplemented(""))
+    }
+
     async fn get_membership(
         &self,
         _: Request<proto::GetMembershipRequest>,
