@@ -126,5 +126,7 @@ async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
         );
     }
     network.read_output("archive verify blocks.archive --genesis genesis.json");
+    // A ready validator may still be fetching earlier handovers. A whole one must have all of them.
+    network.wait_for_metric(5, "morrow_whole", 1.0);
     network.read_output("archive export --data-directory validator-5/data --genesis genesis.json --from-height 1 --output new.archive");
 }
