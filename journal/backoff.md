@@ -42,6 +42,16 @@ It counts once a minute. And validators adopt the (f + 1)-th highest backoff of 
 What remains: a hostile peer that uses up the reset shortly before the real return, beside a false claim to be slow, leaves hostile turns of up to 6 s until honest blocks have lowered the backoff.
 A budget for each peer would close that, and allow about 90 resets in a row during a real stall instead.
 
+`known_issue_hostile_return_before_…` shows it. I looked for one exact rule, and think that none exists. A hostile return is the same input as an honest one, and only the turns after it tell them apart.
+Beside a slow validator, each return that counts fails an honest turn, so some returns must not count, and the attacker can use up whatever counts first.
+
+| Rule | How the attacker answers |
+|---|---|
+| A return counts if the absence began before the last reset | 49 peers leave together and return one at a time: 49 resets during a real stall. |
+| It counts if the absence is twice as long as the last one | The hostile peer leaves when the partition starts, as in the test. |
+| It lowers the last reset's value, and keeps the growth since | It returns 20 s earlier, after which the backoff is at its limit again. |
+| A reset is undone if the next turns fail | 49 peers keep a reset in force all the time. |
+
 ## Not built
 
 | Option | Objection |

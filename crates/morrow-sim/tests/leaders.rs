@@ -34,6 +34,19 @@ fn local_skip_lists_let_hostile_validators_keep_the_leadership() {
     assert!(percents[1] > percents[0] + 40.0, "percents={percents:?}");
 }
 
+/// The control of the test above, with both phases of the attack.
+#[test]
+fn agreed_skip_list_keeps_every_promise_through_exclusion_and_withholding() {
+    for seed in 1..=3 {
+        let mut scenario = generate("exclude-leaders-then-withhold", seed, 16, 30);
+        scenario.duration_seconds = 600;
+        run_without_violation(&scenario);
+        // A preemption excuses failed checks.
+        scenario.machine.preemption_percent = 0;
+        run_without_violation(&scenario);
+    }
+}
+
 #[test]
 fn votes_for_invented_blocks_cost_no_job_time() {
     let [control_ms, attacked_ms] = ["withhold-votes", "flood-votes"].map(|name| {

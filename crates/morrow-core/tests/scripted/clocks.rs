@@ -390,3 +390,51 @@ fn corrected_clock_votes_and_leads_while_block_time_is_ahead() {
         assert!(has_bare_quorum || nullified.is_empty(), "{nullified:?}");
     }
 }
+
+/// Restarts all validators after 40 s. The first `behind_count` start with clocks a year behind, and the
+/// others with `error_ms`. Then every clock has `error_ms`.
+fn restart_with_clocks_behind(cluster: &mut Cluster, behind_count: usize, error_ms: i64) {
+    (0..4).for_each(|index| cluster.cut_power(index));
+    cluster.run_for(40_000);
+    set_clock_errors(cluster, [error_ms; 4]);
+    (0..behind_count).for_each(|index| cluster.nodes[index].clock_error_ms = -YEAR_MS);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.run_for(5);
+    set_clock_errors(cluster, [error_ms; 4]);
+}
+
+#[test]
+fn clocks_that_started_behind_block_time_fail_no_view_after_their_correction() {
+    let mut cluster = start_cluster(None);
+    restart_with_clocks_behind(&mut cluster, 2, 0);
+    cluster.sent.clear();
+    // Only the validators with the true witnessed time propose.
+    cluster.set_filter(|from, _, message| from >= 2 || !matches!(message, Message::Propose { .. }));
+    let height = cluster.get_status(2).finalized_height;
+    cluster.run_for(5000);
+    assert!(cluster.get_status(2).finalized_height.0 > height.0 + 2);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn clocks_that_started_behind_block_time_follow_no_step_that_only_f_peers_witness() {
+    let mut cluster = start_cluster(None);
+    restart_with_clocks_behind(&mut cluster, 3, HOUR_MS);
+    cluster.run_for(60_000);
+    let header = order_transfer(&mut cluster, 0).certified.header;
+    assert!(header.timestamp_ms < cluster.get_now().unix_ms);
+}
+
+#[test]
+fn corrected_clocks_that_block_time_has_confirmed_follow_no_later_step() {
+    let mut cluster = start_cluster(None);
+    restart_with_clocks_behind(&mut cluster, 2, 0);
+    cluster.run_for(20_000);
+    set_clock_errors(&mut cluster, [HOUR_MS; 4]);
+    for index in 2..4 {
+        cluster.cut_power(index);
+        cluster.start(index);
+    }
+    cluster.run_for(60_000);
+    assert_true_block_time(&mut cluster);
+}

@@ -165,6 +165,35 @@ fn block_follows_a_minute_of_failed_turns_within_five_seconds() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_hostile_return_before_a_partition_heals_does_not_delay_the_recovery() {
+    let measure_recovery = |warmup_ms| {
+        let mut cluster = Cluster::start_all(7);
+        cluster.run_for(warmup_ms);
+        start_outage(&mut cluster, 5, |from, to, _| from == 0 || to == 0);
+        cluster.run_for(20_000);
+        // Validator 6 answers health queries again, which uses up the reset.
+        cluster.set_filter(|from, to, message| {
+            let is_answer = from == 6 && matches!(message, Message::HealthAnswer { .. });
+            let is_offer = matches!(message, Message::Propose { .. } | Message::Repropose { .. });
+            ![from, to].contains(&0)
+                && !is_offer
+                && (from < 5 || is_answer || is_sent_by_attacker(message))
+        });
+        cluster.run_for(30_000);
+        measure_recovery_ms(&mut cluster)
+    };
+    let times_ms = Vec::from_iter((4500..16_000).step_by(1000).map(measure_recovery));
+    println!("times_ms={times_ms:?}");
+    // The current turn and two hostile ones take at most 6 s each.
+    assert!(
+        times_ms.iter().all(|time| *time < 25_000),
+        "times_ms={times_ms:?}"
+    );
+    assert!(times_ms.iter().all(|time| *time < 5000), "known issue");
+}
+
 /// Fails every turn, and cuts off the validator `absent_index`, if any.
 fn fail_turns(cluster: &mut Cluster, absent_index: Option<usize>) {
     cluster.set_filter(move |from, to, message| {
