@@ -1,7 +1,10 @@
 //! Writing, reading and restoring blocks without faults.
 
 use morrow_storage::{MemoryDisk, Options, StorageError};
-use morrow_types::{DataRecord, Height, MAX_CHUNK_BYTES, MAX_MEMO_BYTES};
+use morrow_types::{
+    BatchId, DataRecord, HashedBatch, Height, MAX_CHUNK_BYTES, MAX_MEMO_BYTES, ValidatorIndex,
+    get_base_index,
+};
 
 use crate::chain::*;
 
@@ -198,5 +201,30 @@ fn block_that_its_successor_does_not_name_is_refused() {
             "{result:?}"
         );
         assert_eq!(opened.reader.read_header(Height(height)).unwrap(), None);
+    }
+}
+
+/// A member that joins stores batches of its epoch while it still downloads the blocks before it.
+#[test]
+fn blocks_of_an_earlier_epoch_drop_no_batch_of_an_added_lane() {
+    for earlier_block_count in 0..=2 {
+        let disk = create_disk();
+        let mut opened = open_disk(&disk, create_small_options()).unwrap();
+        let mut chain = Chain::new(create_network());
+        chain.enforce_deadlines();
+        let batches = Vec::from_iter((0..16).map(|lane| {
+            let root = BatchId::create_root(ValidatorIndex(lane));
+            let transfers = [create_transfer(chain.now_ms, lane.into(), 0)];
+            let list = transfers.iter().map(|it| it.to_ref()).collect();
+            HashedBatch::new(root, get_base_index(1) + 1, list).batch
+        }));
+        let mut records = vec![chain.add_block(1_000), chain.add_block(1_000)];
+        records.splice(
+            earlier_block_count..earlier_block_count,
+            batches.iter().cloned().map(DataRecord::Batch),
+        );
+        write_records(&mut opened, &records);
+        let reopened = open_disk(&disk.take_durable_snapshot(), create_small_options()).unwrap();
+        assert_eq!(reopened.restored.batches, batches);
     }
 }

@@ -185,6 +185,12 @@ impl Chain {
         self.advance_clock(step_ms);
     }
 
+    /// Adds the clock words of the current proposal version to later blocks.
+    #[allow(dead_code, reason = "the tests of the commands do not call it")]
+    pub fn enforce_deadlines(&mut self) {
+        self.clock.enforces_deadlines = true;
+    }
+
     /// Makes later blocks list a recovery from the last block.
     #[allow(dead_code, reason = "the tests of the commands do not call it")]
     pub fn add_recovery(&mut self) {
