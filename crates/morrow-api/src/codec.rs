@@ -142,6 +142,10 @@ impl BoundedMessage for proto::ListMemberRecordsResponse {
 }
 
 impl BoundedMessage for proto::ListMemberRecordsRequest {}
+impl BoundedMessage for proto::PublishDocumentRequest {}
+impl BoundedMessage for proto::PublishDocumentResponse {}
+impl BoundedMessage for proto::FetchDocumentsRequest {}
+impl BoundedMessage for proto::FetchDocumentsResponse {}
 impl BoundedMessage for proto::SubmitRequest {}
 impl BoundedMessage for proto::TransferResult {}
 impl BoundedMessage for proto::GetReceiptRequest {}

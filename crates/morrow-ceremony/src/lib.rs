@@ -10,6 +10,7 @@ mod files;
 pub mod genesis;
 mod member_config;
 mod member_directory;
+pub mod member_record;
 pub mod reconfigure;
 pub mod recover;
 mod report;

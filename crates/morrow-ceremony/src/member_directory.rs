@@ -27,7 +27,6 @@ use morrow_node::read_secret_file;
 use morrow_storage::create_directory;
 use morrow_types::{ValidatorIndex, read_text_file};
 
-use crate::channel::Channel;
 use crate::files::{delete_file, format_json, replace_file};
 use crate::genesis::{load_card, load_roster};
 
@@ -210,12 +209,16 @@ impl MemberState {
         Ok(member)
     }
 
-    /// Stores the messages of `own_index` that only `channel` has, as after a restore from a backup.
-    pub fn adopt_messages(&mut self, channel: &Channel, own_index: ValidatorIndex) -> Result<()> {
+    /// Stores the messages of `own_index` that only `received` has, as after a restore from a backup.
+    pub fn adopt_messages<'a>(
+        &mut self,
+        received: impl Iterator<Item = &'a Message>,
+        own_index: ValidatorIndex,
+    ) -> Result<()> {
         let is_forgotten = |message: &&Message| {
             message.get_author() == own_index && !self.stored.contains_key(&message.get_digest())
         };
-        let messages = Vec::from_iter(channel.iter_messages().filter(is_forgotten).cloned());
+        let messages = Vec::from_iter(received.filter(is_forgotten).cloned());
         if !messages.is_empty() && !self.directory.is_restored() {
             create_secret_file(&self.directory.path.join(RESTORED_FILE_NAME), [])?;
         }

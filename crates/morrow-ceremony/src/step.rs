@@ -35,7 +35,7 @@ fn sign_messages(
     channel: &Channel,
     options: StepOptions,
 ) -> Result<Report> {
-    state.adopt_messages(channel, participant.get_index())?;
+    state.adopt_messages(channel.iter_messages(), participant.get_index())?;
 
     let progress = state
         .message_set

@@ -1,5 +1,6 @@
 //! The card with which a member takes part in the key ceremony of a change.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{
     Digest, GroupKey, PublicKey, PublicShare, Signature, SignedMessage, SigningKey,
     verify_signature,
@@ -9,9 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Card, FORMAT_VERSION, RosterError, hash_value};
 
+const NO_SIGNATURE: Signature = Signature([0; 64]);
+
 /// A [`Card`] that the member's next admin key and next identity key have both signed, so whoever
-/// assembles the cards can keep neither key in a card that it alters.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// assembles the cards can keep neither key in a card that it alters. A card that keeps its member's
+/// keys and name needs only the identity key, so that a validator can write it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ChangeCard {
     /// The genesis digest.
@@ -46,8 +50,8 @@ impl ChangeCard {
             replaced_key: current.threshold.get_group_key(),
             member,
             admin_key,
-            admin_signature: Signature([0; 64]),
-            identity_signature: Signature([0; 64]),
+            admin_signature: NO_SIGNATURE,
+            identity_signature: NO_SIGNATURE,
             keys,
             next_encryption_key,
         }
@@ -91,21 +95,29 @@ impl ChangeCard {
         encode(&("morrow/v1/member-card-identity", self.get_signed_bytes()))
     }
 
-    /// Checks the fields and the signatures.
-    pub fn validate(&self) -> Result<(), RosterError> {
+    /// Checks the fields and the signatures, for a change that replaces `current`.
+    pub fn validate(&self, current: &Configuration) -> Result<(), RosterError> {
         if self.keys.format_version != FORMAT_VERSION {
             return Err(RosterError::Version(self.keys.format_version));
         }
         self.keys.validate()?;
-        let is_valid = verify_signature(&SignedMessage {
-            key: self.admin_key,
-            signature: self.admin_signature,
-            message: &self.get_signed_bytes(),
-        }) && verify_signature(&SignedMessage {
-            key: self.keys.identity,
-            signature: self.identity_signature,
-            message: &self.get_identity_message(),
+        let member = self.member.and_then(|id| current.change.find_member(id));
+        let is_unchanged = member.is_some_and(|it| {
+            (it.identity, it.admin_key, &it.name)
+                == (self.keys.identity, self.admin_key, &self.keys.name)
         });
+        let is_authorized = (is_unchanged && self.admin_signature == NO_SIGNATURE)
+            || verify_signature(&SignedMessage {
+                key: self.admin_key,
+                signature: self.admin_signature,
+                message: &self.get_signed_bytes(),
+            });
+        let is_valid = is_authorized
+            && verify_signature(&SignedMessage {
+                key: self.keys.identity,
+                signature: self.identity_signature,
+                message: &self.get_identity_message(),
+            });
         is_valid
             .then_some(())
             .ok_or_else(|| RosterError::Signature(self.keys.name.clone()))

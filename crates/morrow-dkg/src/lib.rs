@@ -21,6 +21,7 @@
 //! [`Participant::step`] returns the messages that a member owes. `docs/ceremony.md` is the manual.
 
 mod change_card;
+mod change_documents;
 mod change_file;
 mod coordinator;
 mod dealing;
@@ -42,6 +43,7 @@ mod verifiable_encryption;
 mod version_1;
 
 pub use change_card::ChangeCard;
+pub use change_documents::{ChangeProposal, MemberProgress, SignedReadiness};
 pub use change_file::ChangeFile;
 pub use dealing::DealingError;
 pub use genesis::AuditError;

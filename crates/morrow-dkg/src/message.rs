@@ -186,6 +186,11 @@ impl Message {
         self.author
     }
 
+    /// Returns whether the message asks the other members to reveal their shares of a dealing.
+    pub fn has_complaint(&self) -> bool {
+        matches!(&self.body, Body::Review(review) if !review.complaints.is_empty())
+    }
+
     /// Returns the message's kind, as it appears in file names.
     pub fn get_kind(&self) -> &'static str {
         match self.body {

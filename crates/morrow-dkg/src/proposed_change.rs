@@ -83,7 +83,7 @@ impl ProposedChange {
         if !change.has_fresh_key() {
             return Err(ProposalError::KeepsKey);
         }
-        card.validate()?;
+        card.validate(&self.current)?;
         let recorded_cards = Some(card.to_member_cards()?);
         let index = change.members.iter().position(|member| {
             (member.identity, member.admin_key) == (card.keys.identity, card.admin_key)

@@ -21,7 +21,9 @@ const MAX_ADDRESS_BYTES: usize = 253 + 6;
 const ROUNDS_PER_COORDINATOR: usize = 2;
 
 /// One member's public keys and peer address, signed by its identity key.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, borsh::BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Card {
     /// From 1 to [`FORMAT_VERSION`], and the same in a roster and its cards.

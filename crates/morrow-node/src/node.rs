@@ -26,6 +26,7 @@ use crate::archive::{HistoryInbox, HistoryServer, OpenArchive, PeerSources};
 use crate::check::check_retention_choice;
 use crate::clock::Clock;
 use crate::descriptors::{check_client_count, reserve_descriptors};
+use crate::documents::{DocumentScope, DocumentStore, RecordApplier, spawn_replicator};
 use crate::driver::{Driver, InputSender};
 use crate::event_recorder::EventRecorder;
 use crate::http::{Reporter, spawn_http};
@@ -46,7 +47,7 @@ use crate::time_confirmation::poll_confirmations;
 use crate::timeline::Recorder;
 use crate::upgrade::{Release, ReleaseMonitor, get_protocol_version, record_protocol_version};
 use crate::workers::Workers;
-use crate::{Config, Setup};
+use crate::{Config, LocalValidator, Setup};
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 2;
@@ -58,12 +59,14 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// threads that write to disk are joined.
 ///
 /// It also stops at an upgrade, and returns the release to execute with `upgrade_arguments`.
+/// `run_changes` carries out approved changes, on its own thread.
 pub async fn run_node(
     setup: &Arc<Setup>,
     manager_setup: ManagerSetup,
     reload_signal: ReloadSignal,
     stop_signal: impl Future<Output = ()>,
     upgrade_arguments: Vec<OsString>,
+    run_changes: fn(&LocalValidator) -> !,
 ) -> Result<Option<Release>> {
     let mut stop_signal = pin!(stop_signal);
     reserve_descriptors(setup.keyring.roster.count_validators())?;
@@ -89,6 +92,10 @@ pub async fn run_node(
         metrics: Arc::new(Metrics::new()?),
     };
     let node = starter.start(api_runtime, listeners, authenticator, opened, manager_setup)?;
+    let validator = node.validator.clone();
+    (starter.supervisor).spawn("changes", ThreadClass::Background, move || {
+        run_changes(&validator)
+    })?;
     let reloader = node.reloader.clone();
     tokio::spawn(reload_signal.handle_reloads(move || reloader.reload_config()));
     let snapshot = node.snapshot.clone();
@@ -158,6 +165,7 @@ impl Listeners {
 }
 
 struct RunningNode {
+    validator: Arc<LocalValidator>,
     reloader: Reloader,
     snapshot: SnapshotCell,
     is_stopping: Arc<AtomicBool>,
@@ -228,6 +236,17 @@ impl Starter<'_> {
             .with_departure_notices(setup.clone(), snapshot.clone(), inputs.clone());
         let peer_addresses =
             self.spawn_connector(listeners.peer, meshes.clone(), registry.clone(), handshaker);
+        let genesis = setup.keyring.get_genesis();
+        let scope = DocumentScope::from_membership(&membership, genesis);
+        let document_store = Arc::new(DocumentStore::open(&setup.config.data_directory, scope));
+        let document_inbox = spawn_replicator(
+            supervisor,
+            document_store.clone(),
+            RecordApplier::new(authenticator.clone(), peer_addresses.clone()),
+            genesis.clone(),
+            snapshot.clone(),
+            bulk_handle.clone(),
+        )?;
         let reloader = Reloader {
             setup: setup.clone(),
             authenticator: authenticator.clone(),
@@ -267,6 +286,7 @@ impl Starter<'_> {
 
         let api_parts = ApiParts {
             listener: listeners.api,
+            document_store: document_store.clone(),
             authenticator,
             reader: reader.clone(),
             stored_height,
@@ -297,6 +317,7 @@ impl Starter<'_> {
             sender_summary_inbox,
             history_server: HistoryServer::spawn(supervisor, reader.clone(), meshes[1].clone())?,
             history_inbox,
+            document_inbox,
             evidence_inbox: spawn_evidence_replicator(
                 supervisor,
                 setup,
@@ -314,6 +335,12 @@ impl Starter<'_> {
             turn_seconds: metrics.turn_seconds.clone(),
         };
         let node = RunningNode {
+            validator: Arc::new(LocalValidator {
+                setup: setup.clone(),
+                store: document_store,
+                snapshot: driver.snapshot.clone(),
+                inputs,
+            }),
             reloader,
             snapshot: driver.snapshot.clone(),
             is_stopping: driver.is_stopping.clone(),

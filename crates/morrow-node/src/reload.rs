@@ -33,7 +33,8 @@ impl Reloader {
         applied.api.tls = loaded.api.tls.clone();
         applied.api.allowed_user_ids = loaded.api.allowed_user_ids.clone();
         applied.peer.addresses = loaded.peer.addresses.clone();
-        // The release monitor reads this setting from the file by itself.
+        // These settings are read from the file whenever they are used.
+        applied.backup_command = loaded.backup_command.clone();
         applied.releases_directory = loaded.releases_directory.clone();
         // The listeners keep their addresses, and a public one must keep TLS.
         applied.validate()?;

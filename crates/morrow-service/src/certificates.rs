@@ -8,6 +8,7 @@ use morrow_types::read_pem_text;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
+use x509_cert::der::oid::db::rfc4519::ORGANIZATIONAL_UNIT_NAME;
 use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
 use x509_cert::ext::pkix::BasicConstraints;
 use x509_cert::{TbsCertificate, Version};
@@ -78,6 +79,18 @@ impl Certificate {
             fields: parsed.tbs_certificate,
             signature: parsed.signature.raw_bytes().to_vec(),
         })
+    }
+
+    /// Parses one DER certificate.
+    pub fn from_der(der: &[u8]) -> Result<Self> {
+        Self::parse(der.to_vec().into())
+    }
+
+    /// Returns whether the subject has an OU attribute with the value `unit`.
+    pub fn has_organizational_unit(&self, unit: &str) -> bool {
+        let mut attributes = self.fields.subject.0.iter().flat_map(|name| name.0.iter());
+        attributes
+            .any(|it| it.oid == ORGANIZATIONAL_UNIT_NAME && it.value.value() == unit.as_bytes())
     }
 
     fn is_authority(&self) -> bool {

@@ -1,26 +1,82 @@
 //! The signed, bounded documents that validators replicate outside the log.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{
     Digest, PublicKey, Signature, SignedMessage, SigningKey, hash_parts, verify_signature,
 };
 
-use crate::encode;
+use crate::package::{APPROVAL_DOMAIN, SKIP_DOMAIN};
+use crate::{MemberId, encode};
+
+/// Identifies one revision of one document.
+pub type DocumentId = [u8; 16];
 
 /// What a document is about. A key has at most one current document for each topic.
+///
+/// `epoch` is the one that a change would start, and `change` the digest that admins approve.
+/// A topic follows those whose documents permit its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
 pub enum Topic {
     /// From an admin key: a [`crate::MemberRecord`].
     Record,
+    /// From an identity key, with no body: asks every validator for a card.
+    CardRequest { epoch: u64 },
+    /// From an identity key: its member's card for unchanged keys.
+    Card { epoch: u64 },
+    /// From an identity key: a change with its cards.
+    Proposal { epoch: u64 },
+    /// From a current or next admin key, with no body. The signature is that of a package's approval.
+    Approval { epoch: u64, change: Digest },
+    /// From a next identity key: its member's round and readiness.
+    Progress { epoch: u64, change: Digest },
+    /// From a next identity key: one message of the key ceremony.
+    Ceremony {
+        epoch: u64,
+        change: Digest,
+        body_digest: Digest,
+    },
+    /// From a next admin key: a [`SkipStatement`]. The signature is that of a package's skip list.
+    Skip {
+        epoch: u64,
+        change: Digest,
+        body_digest: Digest,
+    },
 }
 
 impl Topic {
     /// Returns the limit on the body of a document.
     pub fn get_max_body_bytes(self) -> usize {
         match self {
+            Self::CardRequest { .. } | Self::Approval { .. } => 0,
+            Self::Card { .. } | Self::Progress { .. } | Self::Skip { .. } => 2 * 1024,
             Self::Record => 32 * 1024,
+            // A dealing for 640 members has about 810 KiB.
+            Self::Proposal { .. } | Self::Ceremony { .. } => 880 * 1024,
         }
     }
+}
+
+/// An admin's consent that a configuration activates without some of its members.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SkipStatement {
+    /// The digest of the next configuration.
+    pub configuration: Digest,
+    /// In ascending order.
+    pub members: Vec<MemberId>,
+}
+
+/// What validators send each other to replicate documents.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DocumentMessage {
+    /// The digest of the sender's documents. A recipient with another digest sends a query.
+    Summary(Digest),
+    /// Lists the sender's documents, and asks for others.
+    Query(Vec<DocumentId>),
+    /// Some of the documents that a query lacks.
+    Answer(Vec<Arc<Document>>),
 }
 
 /// Names a document and all its versions.
@@ -30,6 +86,31 @@ pub struct DocumentKey {
     pub topic: Topic,
     /// The key that signs the document.
     pub author: PublicKey,
+}
+
+impl DocumentKey {
+    /// Computes the id of one revision.
+    pub fn compute_id(self, revision: Revision) -> DocumentId {
+        let digest = hash_parts(&[&encode(&(self, revision))]);
+        std::array::from_fn(|index| digest.0[index])
+    }
+
+    /// For an immutable document, returns the key of all those that share its quota.
+    pub fn to_group(mut self) -> Option<Self> {
+        match &mut self.topic {
+            Topic::Approval { change: digest, .. }
+            | Topic::Ceremony {
+                body_digest: digest,
+                ..
+            }
+            | Topic::Skip {
+                body_digest: digest,
+                ..
+            } => *digest = Digest::ZERO,
+            _ => return None,
+        }
+        Some(self)
+    }
 }
 
 /// Orders the documents of one key. The digest decides between two that have one version.
@@ -46,7 +127,7 @@ pub struct Revision {
 pub struct Document {
     /// The topic and the author.
     pub key: DocumentKey,
-    /// Chosen by the author.
+    /// Chosen by the author. An immutable document has version 0.
     pub version: u64,
     /// The encoding of the topic's type.
     pub body: Vec<u8>,
@@ -64,6 +145,10 @@ pub enum DocumentError {
     InvalidSignature,
     #[error("key {0} may not sign this document in the current epoch")]
     UnknownAuthor(PublicKey),
+    #[error("key {0} has used up its quota for such documents")]
+    QuotaExceeded(PublicKey),
+    #[error("the document has version {0}, but a later one is already published")]
+    Superseded(u64),
     #[error("the document is invalid: {0}")]
     InvalidBody(String),
 }
@@ -102,8 +187,16 @@ impl Document {
 
     /// Returns the bytes that the author signs.
     pub fn get_signed_bytes(&self, network: Digest) -> Vec<u8> {
-        let revision = self.compute_revision();
-        encode(&("morrow/v1/document", network, self.key, revision))
+        match self.key.topic {
+            Topic::Approval { change, .. } => encode(&(APPROVAL_DOMAIN, change)),
+            Topic::Skip { .. } => [&encode(&SKIP_DOMAIN)[..], &self.body].concat(),
+            _ => encode(&(
+                "morrow/v1/document",
+                network,
+                self.key,
+                self.compute_revision(),
+            )),
+        }
     }
 
     /// Checks the size and the signature, but not whether the author is a member's key.
@@ -111,6 +204,16 @@ impl Document {
         let (length, limit) = (self.body.len(), self.key.topic.get_max_body_bytes());
         if length > limit {
             return Err(DocumentError::TooLarge { length, limit });
+        }
+        let has_other_body = matches!(
+            self.key.topic,
+            Topic::Ceremony { body_digest, .. } | Topic::Skip { body_digest, .. }
+                if body_digest != self.compute_revision().digest
+        );
+        if has_other_body || (self.key.to_group().is_some() && self.version != 0) {
+            return Err(DocumentError::InvalidBody(
+                "it alters an immutable document".into(),
+            ));
         }
         let is_valid = verify_signature(&SignedMessage {
             key: self.key.author,

@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_crypto::{Digest, Signature, SignedMessage, verify_signature};
+use morrow_crypto::{Digest, PublicKey, Signature, SignedMessage, verify_signature};
 use serde::{Deserialize, Serialize};
 
 use crate::change::{check_equal, check_range};
 use crate::{Change, ChangeError, Configuration, MemberId, encode, get_fault_count, hash_value};
 
-/// A signature of a member's admin key.
+pub(crate) const APPROVAL_DOMAIN: &str = "morrow/v1/approval";
+pub(crate) const SKIP_DOMAIN: &str = "morrow/v1/skip";
+
+/// A signature of a member's admin key. Its identity key can also sign readiness.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -52,7 +55,7 @@ pub struct Package {
 }
 
 impl Configuration {
-    /// Returns the bytes that a member's admin key signs once its validator has its share.
+    /// Returns the bytes that a member signs once its validator has its share.
     pub fn get_readiness_message(&self) -> Vec<u8> {
         encode(&("morrow/v1/readiness", self.compute_digest()))
     }
@@ -60,7 +63,7 @@ impl Configuration {
     /// Returns the bytes that a member's admin key signs to let this configuration activate
     /// without the `skipped` members.
     pub fn get_skip_message(&self, skipped: &[MemberId]) -> Vec<u8> {
-        encode(&("morrow/v1/skip", self.compute_digest(), skipped))
+        encode(&(SKIP_DOMAIN, self.compute_digest(), skipped))
     }
 
     /// Checks that `change` is valid and that a quorum of this configuration has approved it.
@@ -71,24 +74,31 @@ impl Configuration {
         approvals: &[AdminSignature],
     ) -> Result<(), ChangeError> {
         self.validate_change(change)?;
-        verify_quorum(
-            "approval",
-            self,
-            &change.get_approval_message(cards_digest),
-            approvals,
-        )
+        let message = change.get_approval_message(cards_digest);
+        verify_quorum("approval", self, approvals, |it| {
+            it.verify(&self.change, &message)
+        })
     }
 }
 
 impl AdminSignature {
     /// Returns whether this is a signature over `message` by the admin key that `signers` lists.
     pub fn verify(&self, signers: &Change, message: &[u8]) -> bool {
-        signers.find_member(self.member).is_some_and(|member| {
-            verify_signature(&SignedMessage {
-                key: member.admin_key,
-                signature: self.signature,
-                message,
-            })
+        (signers.find_member(self.member))
+            .is_some_and(|it| self.is_signed_by(it.admin_key, message))
+    }
+
+    /// Like [`Self::verify`], and also accepts the member's identity key.
+    pub fn verify_readiness(&self, signers: &Change, message: &[u8]) -> bool {
+        (signers.find_member(self.member)).is_some_and(|it| self.is_signed_by(it.identity, message))
+            || self.verify(signers, message)
+    }
+
+    fn is_signed_by(&self, key: PublicKey, message: &[u8]) -> bool {
+        verify_signature(&SignedMessage {
+            key,
+            signature: self.signature,
+            message,
         })
     }
 }
@@ -96,13 +106,13 @@ impl AdminSignature {
 fn verify_quorum(
     purpose: &'static str,
     signers: &Configuration,
-    message: &[u8],
     signatures: &[AdminSignature],
+    is_valid: impl Fn(&AdminSignature) -> bool,
 ) -> Result<(), ChangeError> {
     let mut members = BTreeSet::new();
     for signature in signatures {
         let member = signature.member;
-        if !members.insert(member) || !signature.verify(&signers.change, message) {
+        if !members.insert(member) || !is_valid(signature) {
             return Err(ChangeError::InvalidSignature { purpose, member });
         }
     }
@@ -136,7 +146,9 @@ impl SkipList {
             previous_id = Some(id);
         }
         let message = next.get_skip_message(&self.members);
-        verify_quorum("skip", next, &message, &self.signatures)
+        verify_quorum("skip", next, &self.signatures, |it| {
+            it.verify(&next.change, &message)
+        })
     }
 }
 
@@ -167,7 +179,9 @@ impl Package {
             return Err(ChangeError::WrongSharing);
         }
         let message = self.configuration.get_readiness_message();
-        verify_quorum("readiness", &self.configuration, &message, &self.readiness)?;
+        verify_quorum("readiness", &self.configuration, &self.readiness, |it| {
+            it.verify_readiness(change, &message)
+        })?;
         self.skip_list.verify(&self.configuration)?;
         let is_ready = |id| {
             self.readiness

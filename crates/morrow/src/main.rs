@@ -48,6 +48,7 @@ define_commands! {
     Attack => attack,
     Dkg => dkg,
     Reconfigure => reconfigure,
+    Member => member,
     Recover => recover,
     Evidence => evidence,
     Bench => bench,

@@ -84,7 +84,7 @@ pub fn finish_ceremony(
                 "{} already exists, and nothing is overwritten",
                 output.display()
             );
-            member.adopt_messages(&messages, index)?;
+            member.adopt_messages(messages.iter_messages(), index)?;
             needs_recovery = member.directory.is_restored()
                 || record.is_published(channel)?
                 || has_run == Some(true);

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::Result;
 use morrow_dkg::ProposedChange;
 use morrow_node::Config;
-use morrow_types::read_text_file;
+use morrow_types::{EpochMember, read_text_file};
 
 use super::KeyStore;
 use crate::files::{read_untrusted_file, replace_file};
@@ -22,7 +22,8 @@ const MAX_ADDRESS_FILE_BYTES: usize = 512;
 
 /// Writes to `channel` the address of each current member that has no card.
 pub fn publish_addresses(config: &Config, channel: &Path, proposed: &ProposedChange) {
-    for id in list_members_without_card(proposed) {
+    for member in list_members_without_card(proposed) {
+        let id = member.id.as_usize();
         if let Some(address) = config
             .peer
             .addresses
@@ -43,17 +44,18 @@ pub fn publish_addresses(config: &Config, channel: &Path, proposed: &ProposedCha
 /// Fills a joiner's empty `peer.addresses`. Returns what the operator must edit instead.
 pub fn update_addresses(
     store: &KeyStore,
-    channel: &Path,
     proposed: &ProposedChange,
+    find_address: impl Fn(&EpochMember) -> Result<String>,
 ) -> Result<Vec<String>> {
     let (mut addresses, configured) = (list_card_addresses(proposed), &store.config.peer.addresses);
     let text = read_text_file(&store.config_path)?;
     if configured.is_empty() && text.contains(EMPTY_ADDRESSES) {
-        for id in list_members_without_card(proposed) {
-            match read_address(channel, id) {
+        for member in list_members_without_card(proposed) {
+            let id = member.id.as_usize();
+            match find_address(member) {
                 Ok(address) => addresses[id] = address,
                 Err(error) => {
-                    tracing::warn!(%error, "the channel has no address of member {id}; set peer.addresses[{id}]")
+                    tracing::warn!(%error, "the address of member {id} is unknown; set peer.addresses[{id}]")
                 }
             }
         }
@@ -72,13 +74,20 @@ pub fn update_addresses(
                 .map(|error| format!("Set peer.{line} ({error:#}).")),
         ));
     }
-    let changed = (addresses.iter().enumerate())
-        .filter(|(id, address)| !address.is_empty() && configured.get(*id) != Some(address));
-    Ok(changed
+    Ok(Vec::new())
+}
+
+/// Returns how a current member must edit `peer.addresses` to reach the addresses in the cards.
+pub fn list_address_edits(config: &Config, proposed: &ProposedChange) -> Vec<String> {
+    let configured = &config.peer.addresses;
+    (list_card_addresses(proposed).iter().enumerate())
+        .filter(|(id, address)| {
+            !configured.is_empty() && !address.is_empty() && configured.get(*id) != Some(address)
+        })
         .map(|(id, address)| {
             format!("Set peer.addresses[{id}] to {address:?}, and send the validator SIGHUP.")
         })
-        .collect())
+        .collect()
 }
 
 /// Returns the addresses by member id. A member without a card has an empty one.
@@ -90,22 +99,18 @@ fn list_card_addresses(proposed: &ProposedChange) -> Vec<String> {
     addresses
 }
 
-fn list_members_without_card(proposed: &ProposedChange) -> Vec<usize> {
-    let addresses = list_card_addresses(proposed);
-    let ids = proposed
-        .current
-        .change
-        .members
-        .iter()
-        .map(|member| usize::from(member.id.0));
-    ids.filter(|&id| addresses[id].is_empty()).collect()
+fn list_members_without_card(proposed: &ProposedChange) -> Vec<&EpochMember> {
+    let members = proposed.current.change.members.iter();
+    members
+        .filter(|member| proposed.find_card(member.id).is_none())
+        .collect()
 }
 
 fn get_file_name(id: usize) -> String {
     format!("address-{id}.txt")
 }
 
-fn read_address(channel: &Path, id: usize) -> Result<String> {
+pub fn read_address(channel: &Path, id: usize) -> Result<String> {
     let bytes = read_untrusted_file(&channel.join(get_file_name(id)), MAX_ADDRESS_FILE_BYTES)?;
     let address = str::from_utf8(&bytes)?.trim();
     parse_address(address)?;

@@ -4,18 +4,51 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use morrow_dkg::ProposedChange;
-use morrow_types::MemberId;
+use morrow_types::{Change, EpochMember, MemberId};
 
 use super::confirmation::check_confirmation_codes;
 use super::signatures::SignatureSet;
 use super::{AdminSigner, KeyStore, SigningOutcome};
 
-/// The member that approves.
+/// The member whose admin signs.
+#[derive(Clone, Copy)]
 pub enum Approver<'a> {
     /// On the validator's machine. Its `step` then refuses any other change.
     Validator(&'a KeyStore),
     /// On a machine without the validator's files.
     Member(MemberId),
+}
+
+impl<'a> Approver<'a> {
+    pub(crate) fn get_store(self) -> Option<&'a KeyStore> {
+        match self {
+            Self::Validator(store) => Some(store),
+            Self::Member(_) => None,
+        }
+    }
+
+    /// Key files are matched by identity, because rival changes can give one id to two joiners.
+    pub(crate) fn find_member(self, change: &Change) -> Result<&EpochMember> {
+        let member = match self {
+            Self::Member(id) => change.find_member(id),
+            Self::Validator(store) => match change
+                .members
+                .iter()
+                .find(|it| store.keys.find_identity(it.identity).is_some())
+            {
+                None => store
+                    .find_card(change)?
+                    .and_then(|card| change.find_member(card.member)),
+                member => member,
+            },
+        };
+        member.with_context(|| {
+            format!(
+                "--config or --member names no member of epoch {}",
+                change.epoch
+            )
+        })
+    }
 }
 
 /// Adds an approval of `proposed`, whose digest the operator has confirmed, to `channel`.
@@ -53,7 +86,11 @@ pub fn approve_change(
 ///
 /// To hold a quorum of the next shares, f hostile members must forge the cards of quorum - f others.
 /// Without those, only 2f approvers are left, which is less than a quorum.
-fn check_own_card(store: &KeyStore, proposed: &ProposedChange, member: MemberId) -> Result<()> {
+pub(super) fn check_own_card(
+    store: &KeyStore,
+    proposed: &ProposedChange,
+    member: MemberId,
+) -> Result<()> {
     ensure!(
         proposed
             .list_absent_members()

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_dkg::{Card, ChangeCard, MemberSecret};
-use morrow_keys::{CardRole, CardSecret, MemberKeys, list_card_files};
+use morrow_keys::{CardRole, CardSecret, list_card_files};
 use morrow_types::{Change, EpochMember, MemberId};
 
 use super::joiner::save_node_list;
@@ -118,10 +118,7 @@ impl<'a> CardDraft<'a> {
 
     /// Stores the secrets and returns the card, which lacks its signature for [`AdminSigner::External`].
     pub fn store_secrets(self) -> Result<ChangeCard> {
-        MemberKeys::reserve_directory(&self.store.key_directory, self.card.network)?;
-        self.store
-            .keys
-            .mark_genesis_share(&self.store.key_directory)?;
+        self.store.reserve_directory()?;
         if let (None, Some(nodes)) = (self.card.member, self.nodes) {
             save_node_list(self.store, nodes)?;
         }

@@ -1,6 +1,8 @@
 //! Finds the secret of the card with which a member takes part in a change.
 
 use anyhow::Result;
+use morrow_crypto::{PublicKey, SigningKey};
+use morrow_dkg::{Participant, Roster};
 use morrow_keys::{CardFile, CardSecret, list_card_files};
 use morrow_types::{Change, MemberId};
 
@@ -12,7 +14,28 @@ pub struct OwnCard {
     pub secret: CardSecret,
 }
 
+impl OwnCard {
+    pub fn create_participant(&self, roster: &Roster) -> Result<Participant> {
+        let CardSecret {
+            decryption,
+            identity,
+        } = self.secret.clone();
+        Ok(Participant::with_identity(roster, decryption, identity)?)
+    }
+}
+
 impl KeyStore {
+    /// Returns the private key of `identity`, which only a card may hold so far.
+    pub(super) fn find_any_identity(&self, identity: PublicKey) -> Option<SigningKey> {
+        self.keys.find_identity(identity).or_else(|| {
+            let files = list_card_files(&self.key_directory).ok()?;
+            let mut keys = files
+                .iter()
+                .filter_map(|it| Some(it.read_secret(&self.key_directory).ok()?.identity));
+            keys.find(|key| key.public_key() == identity)
+        })
+    }
+
     /// Returns `None` if the file does not load. The wrapping key of an old card may be destroyed.
     pub(super) fn load_card_secret(&self, file: &CardFile) -> Option<CardSecret> {
         let record_error = |error| {

@@ -11,7 +11,7 @@ use super::{KeyStore, RunningNetwork};
 /// The source of the latest handover.
 pub enum EpochSource {
     /// The running validators.
-    Network(Box<RunningNetwork>),
+    Network(Arc<RunningNetwork>),
     /// One member's data directory, for the fresh key of a stopped network's next generation.
     DataDirectory(Box<KeyStore>),
 }

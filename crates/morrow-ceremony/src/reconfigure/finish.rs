@@ -3,13 +3,16 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use morrow_dkg::{MessageSet, Participant};
 use morrow_keys::{StoredShare, ValidatorKeys, get_share_label, save_epoch_keys, save_group_keys};
 use morrow_types::Configuration;
 
 use super::KeyStore;
-use super::addresses::update_addresses;
+use super::addresses::{list_address_edits, read_address, update_addresses};
+use super::card_secret::OwnCard;
 use super::change_file::INCOMPLETE_MESSAGE;
 use super::joiner::create_vote_log;
+use super::key_store::LocalChange;
 use super::step::Session;
 use crate::files::{format_json, replace_file};
 
@@ -30,14 +33,36 @@ pub fn finish_ceremony(
             "the change removes this member or has none of its cards, so it gets no share",
         )
     })?;
+    let mut lines = store_share(
+        store,
+        &change,
+        &state.message_set,
+        (&card, &participant),
+        nodes_path,
+    )?;
+    lines.extend(update_addresses(store, &change.proposed, |member| {
+        read_address(channel, member.id.as_usize())
+    })?);
+    lines.extend(list_address_edits(&store.config, &change.proposed));
+    Ok(lines)
+}
+
+/// Computes the share of the decided ceremony, and stores it. It can be repeated.
+pub(super) fn store_share(
+    store: &KeyStore,
+    change: &LocalChange,
+    message_set: &MessageSet,
+    (card, participant): (&OwnCard, &Participant),
+    nodes_path: Option<&Path>,
+) -> Result<Vec<String>> {
     // After the handover, another member's open complaint must not keep this one from voting.
     let next = if change.is_active() {
-        state.message_set.get_decided_configuration()
+        message_set.get_decided_configuration()
     } else {
-        state.message_set.build_configuration()
+        message_set.build_configuration()
     };
     let next = next.context(INCOMPLETE_MESSAGE)?;
-    let share = (participant.compute_share(&state.message_set)).context(
+    let share = (participant.compute_share(message_set)).context(
         "cannot compute the share; run `morrow reconfigure step` and exchange the files",
     )?;
     let keys = ValidatorKeys::new(card.secret.identity.clone(), share);
@@ -53,7 +78,7 @@ pub fn finish_ceremony(
     let is_joiner = current.change.find_member(member).is_none();
     if is_joiner {
         check_single_identity(store, &next, &keys)?;
-        lines.extend(create_vote_log(store, &change, member, nodes_path)?);
+        lines.extend(create_vote_log(store, change, member, nodes_path)?);
     }
     store.keys.mark_genesis_share(&store.key_directory)?;
     save_group_keys(&store.key_directory, &store.verifier.get_table())?;
@@ -67,7 +92,6 @@ pub fn finish_ceremony(
             format_json(current)?.as_bytes(),
         )?;
     }
-    lines.extend(update_addresses(store, channel, &change.proposed)?);
     lines.push(format!(
         "Wrote the share of member {member} for epoch {} to {}",
         next.change.epoch,

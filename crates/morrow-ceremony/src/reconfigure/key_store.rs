@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! approved-change.json   the change that the operator approved most recently
-//! ceremonies/CHANGE/     the messages that the member has signed for the change with that digest
+//! ceremonies/E-CHANGE/   the messages that the member has signed for that change to epoch E
 //! ```
 
 use std::os::unix::fs::MetadataExt;
@@ -11,18 +11,19 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::Digest;
-use morrow_dkg::ProposedChange;
+use morrow_dkg::{ProposedChange, Roster};
 use morrow_keys::{
     KeyDirectory, MemberKeys, StoredIdentity, get_share_label, list_card_files, load_group_keys,
 };
 use morrow_node::Config;
 use morrow_storage::{FileDisk, read_epochs};
-use morrow_types::{Configuration, EpochRecord, Genesis, Handover, LogVerifier};
+use morrow_types::{Change, Configuration, EpochRecord, Genesis, Handover, LogVerifier};
 use serde::{Deserialize, Serialize};
 
 use super::change_file::{load_change, read_decided_configuration};
 use super::network::get_configuration;
 use crate::files::{delete_file, format_json, load_json, replace_file};
+use crate::member_directory::{MemberDirectory, MemberState};
 
 const CEREMONY_DIRECTORY_NAME: &str = "ceremonies";
 /// Beside the share of a resharing: the secret of the card that has yielded it.
@@ -184,8 +185,24 @@ impl KeyStore {
         Ok(change)
     }
 
-    pub(super) fn get_ceremony_directory(&self, change: Digest) -> PathBuf {
-        (self.directory.join(CEREMONY_DIRECTORY_NAME)).join(change.to_string())
+    /// Marks the key directory as this network's, which must precede the first card.
+    pub(super) fn reserve_directory(&self) -> Result<()> {
+        MemberKeys::reserve_directory(&self.key_directory, self.genesis.to_network().id)?;
+        self.keys.mark_genesis_share(&self.key_directory)
+    }
+
+    /// Locks and loads this member's state in the ceremony of `change`, which would start `epoch`.
+    pub(super) fn open_ceremony(
+        &self,
+        change: Digest,
+        epoch: u64,
+        roster: Arc<Roster>,
+    ) -> Result<MemberState> {
+        let name = format!("{epoch}-{change}");
+        let directory =
+            MemberDirectory::create(&self.directory.join(CEREMONY_DIRECTORY_NAME).join(name))?;
+        directory.save_roster(&roster)?;
+        MemberState::open(directory, roster)
     }
 
     /// Makes `proposed` the only change in which this member steps without a digest.
@@ -249,6 +266,30 @@ impl KeyStore {
         let mut handovers = EpochRecord::list_handovers(&records).into_iter();
         Ok(handovers.rfind(|handover| self.verifier.verify_certified(&handover.certified).is_ok()))
     }
+}
+
+/// Deletes each ceremony that neither made the group key of `current`, nor can make a later one.
+pub(super) fn delete_superseded_ceremonies(config: &Config, current: &Change) -> Result<()> {
+    let directory = config.key_file.with_file_name(CEREMONY_DIRECTORY_NAME);
+    if !directory.try_exists()? {
+        return Ok(());
+    }
+    MemberKeys::check_network(&config.to_key_directory(), current.network)?;
+    let key_epoch = current.key.as_ref().map_or(0, |key| key.first_epoch);
+    for entry in directory.read_dir()? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        // A name without an epoch is that of a resharing of the genesis key.
+        let epoch = name
+            .split_once('-')
+            .and_then(|(epoch, _)| epoch.parse().ok())
+            .unwrap_or(0);
+        if epoch <= current.epoch && epoch != key_epoch {
+            std::fs::remove_dir_all(&path)
+                .with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+    }
+    Ok(())
 }
 
 /// New secret files are private to this process's user, so that must be the validator's user.

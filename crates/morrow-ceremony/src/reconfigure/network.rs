@@ -87,12 +87,17 @@ impl RunningNetwork {
         &self,
         call: impl AsyncFn(&Connector) -> Result<T, ClientError>,
     ) -> Result<Vec<T>> {
+        Self::call_each(&self.connectors, call)
+    }
+
+    /// Like [`Self::call_validators`], for the validators that `targets` identify.
+    pub(super) fn call_each<S, T>(
+        targets: &[S],
+        call: impl AsyncFn(&S) -> Result<T, ClientError>,
+    ) -> Result<Vec<T>> {
         run_future(async {
-            let mut calls: FuturesUnordered<_> = self
-                .connectors
-                .iter()
-                .map(|connector| call(connector))
-                .collect();
+            let mut calls: FuturesUnordered<_> =
+                targets.iter().map(|target| call(target)).collect();
             let (mut answers, mut errors, mut timeout) = (Vec::new(), Vec::new(), Duration::MAX);
             while let Ok(Some(result)) = tokio::time::timeout(timeout, calls.next()).await {
                 match result {

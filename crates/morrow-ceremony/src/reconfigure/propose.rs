@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use morrow_dkg::{ChangeCard, ChangeFile, ProposalError, ProposedChange};
 use morrow_keys::create_public_file;
-use morrow_types::{Change, EpochMember, LanePolicy, MemberCards, MemberId};
+use morrow_types::{Change, Configuration, EpochMember, LanePolicy, MemberCards, MemberId};
 
 use super::EpochSource;
 use super::change_file::CHANGE_FILE_NAME;
@@ -53,25 +53,35 @@ pub fn propose_change(
     channel: &Path,
     request: &ChangeRequest,
 ) -> Result<ProposedChange> {
-    let cards: Vec<_> = request
-        .card_paths
-        .iter()
-        .map(|path| load_card(path))
-        .collect::<Result<_>>()?;
+    let (file, proposed) = draft_change(source, request, |current| {
+        load_cards(&request.card_paths, current)
+    })?;
+    create_public_file(&channel.join(CHANGE_FILE_NAME), format_json(&file)?)?;
+    Ok(proposed)
+}
+
+/// Applies `request` and the result of `get_cards` to the current configuration.
+pub(super) fn draft_change(
+    source: &EpochSource,
+    request: &ChangeRequest,
+    get_cards: impl FnOnce(&Configuration) -> Result<Vec<ChangeCard>>,
+) -> Result<(ChangeFile, ProposedChange)> {
     let parent = source.fetch_handover()?;
     let current = get_configuration(source.get_genesis(), parent.as_deref());
+    let cards = get_cards(&current)?;
     let mut change = current.create_change();
     for &id in &request.removed_members {
         find_member(&mut change, id.0).context("invalid --remove")?;
         change.members.retain(|member| member.id != id);
     }
-    for (card, path) in cards.iter().zip(&request.card_paths) {
+    for card in &cards {
         // An older card could restore replaced keys, or readmit a departed member.
         ensure!(
             card.is_fresh(&current),
             ProposalError::OutdatedCard(card.keys.name.clone())
         );
-        apply_card(&mut change, card).with_context(|| format!("cannot use {}", path.display()))?;
+        apply_card(&mut change, card)
+            .with_context(|| format!("cannot use the card of {}", card.keys.name))?;
     }
     if !cards.is_empty() {
         change.set_fresh_key(select_member_cards(&current.change, &change, &cards)?);
@@ -82,7 +92,7 @@ pub fn propose_change(
     request.settings.apply_settings(&mut change)?;
     ensure!(
         change != current.create_change(),
-        InvalidArgument("the change alters nothing; pass cards or a new setting".into())
+        InvalidArgument("the change alters nothing; pass cards, --refresh or a new setting".into())
     );
     ensure!(
         change.protocol_version <= current.change.protocol_version
@@ -100,8 +110,9 @@ pub fn propose_change(
         parent,
         cards,
     };
-    let text = format_json(&file)?;
-    let proposed = file.verify(source.get_genesis(), source.get_verifier())?;
+    let proposed = file
+        .clone()
+        .verify(source.get_genesis(), source.get_verifier())?;
     if let EpochSource::Network(network) = source
         && !request.allows_history_loss
     {
@@ -112,8 +123,7 @@ pub fn propose_change(
             &request.removed_members,
         )?;
     }
-    create_public_file(&channel.join(CHANGE_FILE_NAME), text)?;
-    Ok(proposed)
+    Ok((file, proposed))
 }
 
 impl Settings {
@@ -148,7 +158,11 @@ impl Settings {
     }
 }
 
-fn load_card(path: &Path) -> Result<ChangeCard> {
+pub(super) fn load_cards(paths: &[PathBuf], current: &Configuration) -> Result<Vec<ChangeCard>> {
+    paths.iter().map(|path| load_card(path, current)).collect()
+}
+
+fn load_card(path: &Path, current: &Configuration) -> Result<ChangeCard> {
     load_json(path, "card", |fields: serde_json::Value| {
         ensure!(
             fields.get("sharing").is_none(),
@@ -157,7 +171,7 @@ fn load_card(path: &Path) -> Result<ChangeCard> {
         Ok(())
     })?;
     load_json(path, "card", |card: ChangeCard| {
-        Ok(card.validate().map(|()| card)?)
+        Ok(card.validate(current).map(|()| card)?)
     })
 }
 

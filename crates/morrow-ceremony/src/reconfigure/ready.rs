@@ -46,14 +46,9 @@ impl<'a> Readiness<'a> {
         })
     }
 
-    /// Signs that this member is ready. Fails if the change would cut off an API client only because
-    /// its member is unknown, since that client may carry this bank's own payments.
+    /// Signs that this member is ready.
     pub fn sign_readiness(&self, signer: &AdminSigner) -> Result<SigningOutcome> {
-        (self.store.config.api).check_client_members(&self.next.change, self.member)?;
-        let version = self.next.change.protocol_version;
-        if version > self.proposed.current.change.protocol_version {
-            check_installed_release(&self.store.config_path, version)?;
-        }
+        check_readiness(self.store, &self.proposed, self.member)?;
         SignatureSet::for_readiness(self.channel, &self.next).add_signature(
             self.member,
             signer,
@@ -79,6 +74,21 @@ impl<'a> Readiness<'a> {
             Some(self.store),
         )
     }
+}
+
+/// Fails if the next binary is unusable, or if the change would cut off an API client only because
+/// its member is unknown, since that client may carry this bank's own payments.
+pub(super) fn check_readiness(
+    store: &KeyStore,
+    proposed: &ProposedChange,
+    member: MemberId,
+) -> Result<()> {
+    (store.config.api).check_client_members(&proposed.change, member)?;
+    let version = proposed.change.protocol_version;
+    if version > proposed.current.change.protocol_version {
+        check_installed_release(&store.config_path, version)?;
+    }
+    Ok(())
 }
 
 /// Returns `members` in the order of a skip list.

@@ -102,14 +102,7 @@ impl<'a> SignatureSet<'a> {
     }
 
     pub fn describe_progress(&self, missing: &[&EpochMember]) -> String {
-        let total = self.signers.change.members.len();
-        format!(
-            "{} of {total} {} signatures, and a quorum is {}. Missing: {}",
-            total - missing.len(),
-            self.purpose,
-            self.get_quorum(),
-            format_members(missing)
-        )
+        describe_signatures(self.purpose, self.signers, missing)
     }
 
     /// Adds the signature of `member` to the channel, unless `signer` is external.
@@ -160,6 +153,20 @@ impl<'a> SignatureSet<'a> {
         );
         Ok(signature)
     }
+}
+
+pub fn describe_signatures(
+    purpose: &str,
+    signers: &Configuration,
+    missing: &[&EpochMember],
+) -> String {
+    let total = signers.change.members.len();
+    format!(
+        "{} of {total} {purpose} signatures, and a quorum is {}. Missing: {}",
+        total - missing.len(),
+        signers.get_quorum(),
+        format_members(missing)
+    )
 }
 
 /// Reads 64 bytes, or their 128 hexadecimal digits.

@@ -11,7 +11,7 @@ use super::card_secret::OwnCard;
 use super::change_file::create_roster;
 use super::key_store::{KeyStore, LocalChange};
 use crate::channel::Channel;
-use crate::member_directory::{MemberDirectory, MemberState};
+use crate::member_directory::MemberState;
 use crate::report::Report;
 use crate::step::advance_member;
 
@@ -46,18 +46,12 @@ impl Session {
             ))
         );
         let create_recipient = |card: OwnCard| {
-            let participant = Participant::with_identity(
-                &roster,
-                card.secret.decryption.clone(),
-                card.secret.identity.clone(),
-            )?;
+            let participant = card.create_participant(&roster)?;
             anyhow::Ok((card, participant))
         };
         let recipient = card.map(create_recipient).transpose()?;
-        let directory =
-            MemberDirectory::create(&store.get_ceremony_directory(proposed.compute_digest()))?;
-        directory.save_roster(&roster)?;
-        let mut state = MemberState::open(directory, roster)?;
+        let mut state =
+            store.open_ceremony(proposed.compute_digest(), proposed.change.epoch, roster)?;
         let channel = Channel::read(channel, &mut state.message_set)?;
         Ok(Self {
             state,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use morrow_types::{Configuration, EpochMember, MemberId, Package, SkipList};
+use morrow_crypto::Digest;
+use morrow_types::{Change, Configuration, EpochMember, Handover, MemberId, Package, SkipList};
 
 use super::change_file::{
     INCOMPLETE_MESSAGE, check_parent, fetch_activated_configuration, has_activated, load_change,
@@ -131,14 +132,22 @@ pub fn list_unprepared_members<'a>(
     network: &RunningNetwork,
     next: &'a Configuration,
 ) -> Result<Option<Vec<&'a EpochMember>>> {
+    query_unprepared_members(network, &next.change, next.compute_digest())
+}
+
+/// Like [`list_unprepared_members`], for the configuration of `next` that has `digest`.
+pub(super) fn query_unprepared_members<'a>(
+    network: &RunningNetwork,
+    next: &'a Change,
+    digest: Digest,
+) -> Result<Option<Vec<&'a EpochMember>>> {
     let answers = network.call_validators(async |connector| connector.get_membership().await)?;
-    let digest = next.compute_digest();
     // A validator counts once, however often it lists the package.
     let packages = answers.into_iter().filter_map(|answer| {
         (answer.packages.into_iter()).find(|package| package.digest[..] == digest.0)
     });
     let lists = Vec::from_iter(packages.map(|package| package.unprepared));
-    let members = next.change.members.iter();
+    let members = next.members.iter();
     let unprepared = members.filter(|member| is_listed_by_half(&lists, member.id));
     Ok((!lists.is_empty()).then(|| unprepared.collect()))
 }
@@ -166,7 +175,33 @@ fn has_durable_block(network: &RunningNetwork, next: &Configuration) -> Result<b
         has_activated(network, next, &handover.configuration)?,
         SupersededChange(next.change.epoch)
     );
-    // Operators destroy their backups after this answer, so a claimed height is not enough.
+    has_block_after(network, &handover)
+}
+
+/// Fails unless `epoch`, or a later one, has a durable block within `timeout`.
+pub fn wait_for_epoch(network: &RunningNetwork, epoch: u64, timeout: Duration) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        // No validator answers while all of them switch to another binary.
+        let handover = network
+            .fetch_handover()
+            .ok()
+            .flatten()
+            .filter(|it| it.get_epoch() >= epoch);
+        if handover.is_some_and(|it| has_block_after(network, &it).unwrap_or(false)) {
+            return Ok(());
+        }
+        ensure!(
+            start.elapsed() < timeout,
+            "epoch {epoch} has no durable block after {} s; `morrow reconfigure status` says what is missing",
+            timeout.as_secs()
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Operators destroy their backups after this answer, so a claimed height is not enough.
+fn has_block_after(network: &RunningNetwork, handover: &Handover) -> Result<bool> {
     let genesis = network.genesis.to_network();
     let headers = network.call_validators(async |connector| {
         connector

@@ -4,6 +4,7 @@ mod attempt_log;
 mod block_stream;
 mod client;
 mod connector;
+mod documents;
 mod driver;
 mod epoch_tracker;
 mod expiry_queue;

@@ -15,7 +15,8 @@ use tokio::sync::watch;
 
 use super::backend::Health;
 use super::local_user::{check_user_lookup, get_socket_user_id};
-use super::tls::TlsSettings;
+use super::tls::{MemberClients, TlsSettings};
+use crate::lock::Mutex;
 use crate::{ApiConfig, Setup};
 
 /// Root can read the data directory, so refusing it would protect nothing.
@@ -58,6 +59,8 @@ pub enum Identity {
 pub struct Authenticator {
     pub(super) policy: watch::Sender<Arc<AccessPolicy>>,
     key_origin: KeyOrigin,
+    /// Held while the policy is replaced, so that a reload loses no record.
+    member_clients: Arc<Mutex<MemberClients>>,
 }
 
 /// The right of one connection to stay open.
@@ -130,17 +133,30 @@ impl Authenticator {
         Ok(Self {
             policy: watch::Sender::new(policy.into()),
             key_origin,
+            member_clients: Arc::default(),
         })
     }
 
     /// Applies `config` to new and open connections. After an error, nothing has changed.
     pub fn reload_policy(&self, config: &ApiConfig) -> Result<()> {
         let policy = AccessPolicy::load(config, self.key_origin, Some(&self.get_policy()))?;
+        let member_clients = self.member_clients.lock();
         if let Some(settings) = policy.get_tls_settings() {
             settings.check_renewal(self.get_policy().get_tls_settings())?;
+            settings.clients.set_member_clients(&member_clients);
         }
         self.policy.send_replace(policy.into());
         Ok(())
+    }
+
+    /// Applies the members' records to new and open connections. Without TLS, they have no effect.
+    pub fn set_member_clients(&self, clients: MemberClients) {
+        let mut member_clients = self.member_clients.lock();
+        *member_clients = clients;
+        if let Some(settings) = self.get_policy().get_tls_settings() {
+            settings.clients.set_member_clients(&member_clients);
+            self.policy.send_modify(|_| {});
+        }
     }
 
     /// Returns whether the client at `client_index` belongs to `member`. Without TLS, every client

@@ -14,6 +14,7 @@ use tonic::{Request, Response, Result, Status};
 
 use super::Api;
 use super::client::Client;
+use super::document_service::{call_store, list_member_records};
 use super::service::get_client;
 
 const SYNC_TIMEOUT: Duration = Duration::from_secs(8);
@@ -43,7 +44,7 @@ impl MembershipService {
 }
 
 /// Clients take turns at `lock`, however many calls each has open.
-async fn acquire_turn(lock: &Arc<Mutex<()>>, client: &Client) -> OwnedMutexGuard<()> {
+pub(super) async fn acquire_turn(lock: &Arc<Mutex<()>>, client: &Client) -> OwnedMutexGuard<()> {
     let _guard = client.package_lock.lock().await;
     lock.clone().lock_owned().await
 }
@@ -132,9 +133,12 @@ impl Membership for MembershipService {
 
     async fn list_member_records(
         &self,
-        _: Request<proto::ListMemberRecordsRequest>,
+        request: Request<proto::ListMemberRecordsRequest>,
     ) -> Result<Response<proto::ListMemberRecordsResponse>> {
-        Ok(Response::new(Default::default()))
+        call_store(&self.api, request, |store, request| {
+            Ok(store.read_set(|set| list_member_records(set, &request)))
+        })
+        .await
     }
 
     async fn get_membership(

@@ -7,6 +7,7 @@ mod blocks;
 mod call;
 mod client;
 mod connection;
+mod document_service;
 mod documents;
 mod listing;
 mod local_user;
@@ -48,6 +49,7 @@ use self::router::Router;
 pub use self::router::{Reply, ReplySender};
 use crate::Setup;
 use crate::descriptors::get_max_client_connections;
+use crate::documents::DocumentStore;
 use crate::driver::InputSender;
 use crate::lock::Mutex;
 use crate::metrics::Metrics;
@@ -60,6 +62,7 @@ use crate::threads::Supervisor;
 pub struct ApiParts {
     pub listener: TcpListener,
     pub authenticator: Authenticator,
+    pub document_store: Arc<DocumentStore>,
     pub reader: Reader,
     pub stored_height: watch::Receiver<Height>,
     pub snapshot: SnapshotCell,
@@ -70,6 +73,9 @@ pub struct ApiParts {
 struct Api {
     network: Network,
     documents: GenesisDocuments,
+    document_store: Arc<DocumentStore>,
+    /// One call uses the store at a time, which bounds the CPU time that clients can use.
+    document_lock: Arc<tokio::sync::Mutex<()>>,
     roster: Arc<PeerRoster>,
     own_sender: morrow_core::Sender,
     clients: Vec<Arc<Client>>,
@@ -126,6 +132,8 @@ pub fn spawn_api(
     let api = Api {
         network: setup.network,
         documents: GenesisDocuments::new(&setup.genesis),
+        document_store: parts.document_store,
+        document_lock: Arc::default(),
         roster: setup.keyring.roster.clone(),
         own_sender: morrow_core::Sender {
             member: setup.index,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use morrow_api::proto::documents_server::DocumentsServer;
 use morrow_api::proto::membership_server::MembershipServer;
 use morrow_api::proto::validator_server::{SERVICE_NAME, Validator, ValidatorServer};
 use morrow_api::{FILE_DESCRIPTOR_SET, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
@@ -15,6 +16,7 @@ use tonic_health::server::HealthReporter;
 use super::access_monitor::spawn_access_monitor;
 use super::backend::{Backend, Health};
 use super::connection::Connection;
+use super::document_service::DocumentService;
 use super::membership::MembershipService;
 use super::service::Service;
 use super::{Api, Authenticator};
@@ -36,7 +38,14 @@ pub fn spawn_server(
         MembershipServer::new(MembershipService::new(api.clone()))
             .max_decoding_message_size(MAX_REQUEST_BYTES),
     );
-    serve_routes(routes, backend, listener, authenticator)
+    let documents =
+        DocumentsServer::new(DocumentService(api)).max_decoding_message_size(MAX_REQUEST_BYTES);
+    serve_routes(
+        routes.add_service(documents),
+        backend,
+        listener,
+        authenticator,
+    )
 }
 
 pub fn serve_routes(

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use morrow_service::certificates::{CertificateFile, CertificateReport};
+use morrow_core::Ticket;
+use morrow_service::certificates::{Certificate, CertificateFile, CertificateReport};
 use morrow_service::tls::TlsServer;
 use morrow_types::MemberId;
 use rustls::client::danger::HandshakeSignatureValid;
@@ -18,6 +19,10 @@ use rustls::{
 };
 
 use crate::ApiTlsConfig;
+use crate::lock::Mutex;
+
+/// The client certificates in each member's record.
+pub type MemberClients = BTreeMap<MemberId, Arc<[Certificate]>>;
 
 /// The contents of the files that `[api.tls]` names.
 pub struct TlsSettings {
@@ -39,6 +44,9 @@ impl TlsSettings {
         let previous_files = previous.map_or(&[][..], |settings| &settings.clients.files);
         let clients = Arc::new(ListedClients {
             files: read_client_files(&config.clients, previous_files)?,
+            records: Mutex::new(
+                previous.map_or_else(BTreeMap::new, |it| it.clients.records.lock().clone()),
+            ),
             algorithms: provider.signature_verification_algorithms,
         });
         let server = TlsServer::load(
@@ -71,8 +79,10 @@ impl TlsSettings {
 
     /// Returns the member that operates the client at `client_index`.
     pub fn find_member(&self, client_index: usize) -> Option<MemberId> {
-        let file = self.clients.files.get(client_index)?.as_ref()?;
-        self.members.get(&file.path).copied()
+        match self.clients.find_file(client_index) {
+            Some(file) => self.members.get(&file.path).copied(),
+            None => Some(self.clients.records.lock().get(&client_index)?.0),
+        }
     }
 
     pub fn check_certificates(&self) -> CertificateReport {
@@ -105,23 +115,61 @@ fn read_client_files(
 
 /// Admits exactly the listed certificates, while they are valid and whatever their issuer. A
 /// bank's authority issues certificates to many systems that must not submit transfers.
-#[derive(Debug)]
 pub struct ListedClients {
     /// By client index.
     files: Vec<Option<CertificateFile>>,
+    /// By client index. The certificates of one member's record are one client.
+    records: Mutex<BTreeMap<usize, RecordClient>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
+type RecordClient = (MemberId, Arc<[Certificate]>);
+
+impl std::fmt::Debug for ListedClients {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("ListedClients")
+            .finish_non_exhaustive()
+    }
+}
+
 impl ListedClients {
+    fn find_file(&self, index: usize) -> Option<&CertificateFile> {
+        self.files.get(index)?.as_ref()
+    }
+
     pub fn has_client(&self, index: usize) -> bool {
-        matches!(self.files.get(index), Some(Some(_)))
+        self.find_file(index).is_some() || self.records.lock().contains_key(&index)
+    }
+
+    /// A member keeps its index, and with it its quotas, unless a file has taken that index.
+    pub fn set_member_clients(&self, clients: &MemberClients) {
+        let (mut records, mut unassigned) = (self.records.lock(), clients.clone());
+        *records = (records.iter())
+            .filter(|(index, _)| self.find_file(**index).is_none())
+            .filter_map(|(index, (member, _))| Some((*index, unassigned.remove_entry(member)?)))
+            .collect();
+        for (member, certificates) in unassigned {
+            let is_free =
+                |index: &usize| self.find_file(*index).is_none() && !records.contains_key(index);
+            let Some(index) = (0..Ticket::MAX_CLIENT_COUNT).rfind(is_free) else {
+                return tracing::warn!(
+                    "the clients of member {member} and later ones exceed the limit of {} clients",
+                    Ticket::MAX_CLIENT_COUNT
+                );
+            };
+            records.insert(index, (member, certificates));
+        }
     }
 
     /// Returns the index of the client that `der` identifies at the time `now`.
     pub fn find_index(&self, der: &CertificateDer<'_>, now: UnixTime) -> Result<usize, Error> {
-        for (index, file) in self.files.iter().enumerate() {
-            let mut certificates = file.iter().flat_map(|file| &file.certificates);
-            if let Some(certificate) = certificates.find(|it| it.der == *der) {
+        let records = self.records.lock();
+        let files = (self.files.iter().enumerate())
+            .filter_map(|(index, file)| Some((index, &file.as_ref()?.certificates[..])));
+        for (index, certificates) in files.chain(records.iter().map(|(index, it)| (*index, &*it.1)))
+        {
+            if let Some(certificate) = certificates.iter().find(|it| it.der == *der) {
                 certificate.check_validity(now)?;
                 return Ok(index);
             }

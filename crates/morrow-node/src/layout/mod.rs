@@ -124,6 +124,7 @@ impl NetworkLayout {
             require_retention: false,
             worker_threads: None,
             timeline_file: None,
+            backup_command: Vec::new(),
             api: ApiConfig {
                 listen: get_address(listen_ip, Listener::Api),
                 allowed_user_ids: None,

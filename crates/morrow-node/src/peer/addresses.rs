@@ -1,6 +1,8 @@
-//! The configured addresses of the peers.
+//! The addresses of the peers.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use morrow_service::sockets::select_congestion_control;
@@ -9,35 +11,74 @@ use rand::seq::IteratorRandom;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
 
-/// By member id, the address to dial. Open connections are authenticated, and outlast a change.
-#[derive(Clone)]
-pub struct PeerAddresses(Vec<watch::Sender<String>>);
+use crate::lock::Mutex;
 
-/// Returns an address for every possible member. An empty one is not dialed.
-fn pad_addresses(addresses: &[String]) -> impl Iterator<Item = String> {
-    (0..MAX_MEMBER_IDS).map(|id| addresses.get(id).cloned().unwrap_or_default())
+/// The address to dial for each member. Open connections are authenticated, and outlast a change.
+#[derive(Clone)]
+pub struct PeerAddresses {
+    /// By member id. An empty address is not dialed.
+    selected: Vec<watch::Sender<String>>,
+    sources: Arc<Mutex<AddressSources>>,
+}
+
+/// In order of precedence.
+#[derive(Default)]
+struct AddressSources {
+    records: BTreeMap<MemberId, String>,
+    configured: Vec<String>,
+    cards: BTreeMap<MemberId, String>,
 }
 
 impl PeerAddresses {
-    pub(super) fn new(addresses: &[String]) -> Self {
-        Self(pad_addresses(addresses).map(watch::Sender::new).collect())
+    pub(super) fn new(configured: &[String]) -> Self {
+        let addresses = Self {
+            selected: (0..MAX_MEMBER_IDS)
+                .map(|_| watch::Sender::default())
+                .collect(),
+            sources: Arc::default(),
+        };
+        addresses.update_all(configured);
+        addresses
     }
 
-    pub fn update_all(&self, addresses: &[String]) {
-        for (sender, address) in self.0.iter().zip(pad_addresses(addresses)) {
+    /// Sets the value of `peer.addresses`.
+    pub fn update_all(&self, configured: &[String]) {
+        self.edit_sources(|sources| sources.configured = configured.to_vec());
+    }
+
+    /// Sets the addresses in the members' records, and in the cards of approved changes.
+    pub fn set_published(
+        &self,
+        records: BTreeMap<MemberId, String>,
+        cards: BTreeMap<MemberId, String>,
+    ) {
+        self.edit_sources(|sources| (sources.records, sources.cards) = (records, cards));
+    }
+
+    fn edit_sources(&self, edit: impl FnOnce(&mut AddressSources)) {
+        let mut sources = self.sources.lock();
+        edit(&mut sources);
+        for (id, sender) in (0..).map(MemberId).zip(&self.selected) {
+            let address = (sources.records.get(&id))
+                .or(sources
+                    .configured
+                    .get(id.as_usize())
+                    .filter(|it| !it.is_empty()))
+                .or(sources.cards.get(&id))
+                .map_or("", String::as_str);
             if *sender.borrow() != address {
-                sender.send_replace(address);
+                sender.send_replace(address.to_owned());
             }
         }
     }
 
     pub(super) fn subscribe_to_address(&self, peer: MemberId) -> watch::Receiver<String> {
-        self.0[peer.as_usize()].subscribe()
+        self.selected[peer.as_usize()].subscribe()
     }
 
     /// Makes one attempt. A name's address is drawn at random, so repeated attempts try them all.
     pub(super) async fn connect_socket(&self, peer: MemberId) -> Result<TcpStream> {
-        let name = self.0[peer.as_usize()].borrow().clone();
+        let name = self.selected[peer.as_usize()].borrow().clone();
         let address = lookup_host(&name).await?.choose(&mut rand::rng());
         open_socket(address.with_context(|| format!("{name} has no address"))?).await
     }

@@ -17,6 +17,7 @@ pub mod gateway;
 pub mod genesis;
 pub mod init;
 pub mod keygen;
+pub mod member;
 pub mod observe;
 pub mod receipt;
 pub mod reconcile;

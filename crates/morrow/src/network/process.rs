@@ -93,7 +93,14 @@ impl NodeArguments {
             };
             let manager = create_manager(&setup)?;
             let arguments = self.list_upgrade_arguments(manager.min_epoch);
-            let node = run_node(&setup, manager, reload_signal, &mut stop, arguments.clone());
+            let node = run_node(
+                &setup,
+                manager,
+                reload_signal,
+                &mut stop,
+                arguments.clone(),
+                morrow_ceremony::reconfigure::run_changes,
+            );
             if let Some(release) = node.await? {
                 switch = Switch::prepare(release, arguments, stop).await?;
             }

@@ -4,7 +4,10 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use morrow_ceremony::reconfigure::{AdminSigner, SigningOutcome, read_signature_file};
+use morrow_ceremony::reconfigure::{
+    AdminSigner, Approver, KeyStore, SigningOutcome, read_signature_file,
+};
+use morrow_types::MemberId;
 
 use crate::client::key_file::read_key_file;
 use crate::output::print_line;
@@ -58,5 +61,27 @@ impl SignerArguments {
             "Sign {} with admin key {key}, then repeat this command with --signature.",
             path.display()
         ))
+    }
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct MemberArguments {
+    /// The validator's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The member's id, on a machine without the validator's files
+    #[arg(long, value_name = "ID", value_parser = super::parse_member_id)]
+    member: Option<MemberId>,
+}
+
+impl MemberArguments {
+    pub fn act_as_member<T>(&self, act: impl FnOnce(Approver) -> Result<T>) -> Result<T> {
+        let store = self.config.as_deref().map(KeyStore::open).transpose()?;
+        let approver = store
+            .as_ref()
+            .map(Approver::Validator)
+            .or(self.member.map(Approver::Member));
+        act(approver.expect("the parser requires --config or --member"))
     }
 }

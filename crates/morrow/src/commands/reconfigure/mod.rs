@@ -7,12 +7,14 @@ mod finish;
 mod join;
 mod propose;
 mod ready;
+mod receive;
 mod rehearse;
 mod seal;
 mod skip;
 mod status;
 mod step;
 mod submit;
+mod wait;
 
 use std::path::Path;
 
@@ -20,14 +22,14 @@ use anyhow::Result;
 use morrow_ceremony::reconfigure::{EpochSource, KeyStore, RunningNetwork};
 use morrow_types::MemberId;
 
-pub(super) use self::admin_key::SignerArguments;
+pub(super) use self::admin_key::{MemberArguments, SignerArguments};
 use crate::client::connection::ConnectionArguments;
 
 /// Change the members, keys or parameters of a running network
 ///
-/// Members write a `card`, anyone runs `propose`, and a quorum runs `approve`. If the change
-/// replaces the group key, every next member runs `step` (repeatedly) and `finish`. The next members run
-/// `ready`, and anyone runs `submit`. The channel directory can travel by any means, trusted or not.
+/// One member runs `propose`, each admin runs `approve`, and the validators do the rest. A joiner
+/// also runs `join`, `card` and `receive`. With --channel, a change travels in files instead, for a
+/// stopped network or one of an earlier release. Only then are `step`, `finish`, `ready` and `submit` needed.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -41,6 +43,8 @@ enum Command {
     Propose(propose::Arguments),
     Status(status::Arguments),
     Approve(approve::Arguments),
+    Receive(receive::Arguments),
+    Wait(wait::Arguments),
     Step(step::Arguments),
     Finish(finish::Arguments),
     Ready(ready::Arguments),
@@ -57,6 +61,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Propose(arguments) => propose::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Approve(arguments) => approve::run(arguments),
+        Command::Receive(arguments) => receive::run(arguments),
+        Command::Wait(arguments) => wait::run(arguments),
         Command::Step(arguments) => step::run(arguments),
         Command::Finish(arguments) => finish::run(arguments),
         Command::Ready(arguments) => ready::run(arguments),
@@ -67,7 +73,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
 }
 
-fn open_network(connection: &ConnectionArguments) -> Result<RunningNetwork> {
+pub(super) fn open_network(connection: &ConnectionArguments) -> Result<RunningNetwork> {
     let (genesis, verifier) = connection.load_genesis()?;
     Ok(RunningNetwork {
         genesis,

@@ -1,34 +1,42 @@
 //! `morrow reconfigure propose`.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use morrow_ceremony::reconfigure::{ChangeRequest, Settings, describe_change, propose_change};
+use morrow_ceremony::reconfigure::{
+    ChangeRequest, KeyStore, Settings, describe_change, propose_change, publish_change,
+};
 use morrow_types::MemberId;
 
-use super::{open_epoch_source, parse_member_id};
+use super::{open_epoch_source, open_network, parse_member_id};
 use crate::client::connection::ConnectionArguments;
 use crate::network::parse_lane_weight;
 use crate::output::print_line;
 
-/// Write a change to a new channel directory, for the members to approve
+/// Publish a change for the members to approve. It withdraws this member's earlier proposal
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory through which members will exchange this change's files
+    /// Write the change to this new directory instead. CARD must then have the next members' cards
     #[arg(long, value_name = "DIR")]
-    channel: PathBuf,
-    /// The cards of the next members, of which at most f may be absent. Any card replaces the group key
+    channel: Option<PathBuf>,
+    /// Replace the group key and every share. A card, --remove and --quorum imply it
+    #[arg(long, conflicts_with = "channel")]
+    refresh: bool,
+    /// A validator that sends no card within this time counts as absent
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    card_timeout: u32,
+    /// The cards of joiners, and of members that change their keys or names
     #[arg(value_name = "CARD")]
     cards: Vec<PathBuf>,
     /// The ids of the members to remove, at most f
-    #[arg(long, value_name = "I,J,...", value_delimiter = ',', requires = "cards", value_parser = parse_member_id)]
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',', value_parser = parse_member_id)]
     remove: Vec<MemberId>,
     /// Take the current epoch from the data directory, for the fresh key of `morrow recover`
-    #[arg(long, group = "addresses", requires = "config")]
+    #[arg(long, group = "addresses", requires_all = ["config", "channel"])]
     offline: bool,
-    /// With --offline: the validator's configuration file
-    #[arg(long, value_name = "FILE", requires = "offline")]
+    /// The configuration file of the proposer's validator
+    #[arg(long, value_name = "FILE", required_unless_present = "channel")]
     config: Option<PathBuf>,
     /// Proceed although only a removed member stores the oldest blocks
     #[arg(long, requires = "remove")]
@@ -56,7 +64,7 @@ struct SettingArguments {
     /// The next limit on the data of all lanes together, in bytes per second
     #[arg(long, value_name = "RATE")]
     data_budget: Option<u64>,
-    /// The votes in a certificate. It needs a fresh key, and so the members' cards [default: the current quorum, or n - f if the member count changes]
+    /// The votes in a certificate. [default: the current quorum, or n - f if the member count changes]
     #[arg(long, value_name = "Q")]
     quorum: Option<u16>,
     /// The weight of a member's lane, from 1 to 100. Repeat it for several members
@@ -84,12 +92,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
             lane_rate_caps: settings.lane_rate_cap,
         },
     };
-    let source = open_epoch_source(arguments.config.as_deref(), &arguments.connection)?;
-    print_line(describe_change(&propose_change(
-        &source,
-        &arguments.channel,
-        &request,
-    )?))
+    let (config, connection) = (arguments.config.as_deref(), &arguments.connection);
+    let proposed = if let Some(channel) = &arguments.channel {
+        let source = open_epoch_source(config.filter(|_| arguments.offline), connection)?;
+        propose_change(&source, channel, &request)?
+    } else {
+        let has_fresh_key = arguments.refresh
+            || request.settings.quorum.is_some()
+            || !request.card_paths.is_empty()
+            || !request.removed_members.is_empty();
+        let card_timeout =
+            has_fresh_key.then(|| Duration::from_secs(arguments.card_timeout.into()));
+        let store = KeyStore::open(config.expect("the parser requires --channel or --config"))?;
+        publish_change(open_network(connection)?, &store, &request, card_timeout)?
+    };
+    print_line(describe_change(&proposed))
 }
 
 fn parse_rate_cap(text: &str) -> Result<(u16, Option<u32>)> {

@@ -3,19 +3,19 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_ceremony::reconfigure::read_change_status;
+use morrow_ceremony::reconfigure::{PendingChange, RemoteDocuments, read_change_status};
 
 use super::open_network;
 use crate::client::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
 
-/// Say in plain words what a change does, how far it is, and who is missing
+/// Say in plain words what each pending change does, how far it is, and who is missing
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory that holds the change's files
+    /// The directory of a change that travels in files
     #[arg(long, value_name = "DIR")]
-    channel: PathBuf,
-    /// Print one JSON object
+    channel: Option<PathBuf>,
+    /// Print one JSON object for each change
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -23,10 +23,19 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let status = read_change_status(&open_network(&arguments.connection)?, &arguments.channel)?;
+    let network = open_network(&arguments.connection)?;
+    let statuses = match &arguments.channel {
+        Some(channel) => vec![read_change_status(&network, channel)?],
+        None => PendingChange::list(&RemoteDocuments::fetch(&network)?)?
+            .iter()
+            .map(PendingChange::read_status)
+            .collect::<Result<_>>()?,
+    };
     if arguments.json {
-        print_json(&status.json)
+        statuses.iter().try_for_each(|it| print_json(&it.json))
+    } else if statuses.is_empty() {
+        print_line("No change is pending.")
     } else {
-        print_line(status.text)
+        statuses.iter().try_for_each(|it| print_line(&it.text))
     }
 }

@@ -3,6 +3,7 @@
 mod certificates;
 #[cfg(target_os = "linux")]
 mod local_users;
+mod member_records;
 mod removed_members;
 mod tls_network;
 

@@ -22,7 +22,7 @@ fn guide_works_as_written() {
         "Epoch 1 has a durable block.",
         "- Changes the lane weight of new-bank (member 4) from 1 to 3.",
         "Epoch 2 has a durable block.",
-        "Stage: active",
+        "new-bank (member 4) is not ready",
         "with label share-1-",
     ] {
         assert!(text.contains(expected), "{expected}: {text}");

@@ -8,6 +8,7 @@ mod guide;
 mod identities;
 mod joiners;
 mod key_files;
+mod published;
 mod quorum;
 mod recovery;
 mod retired_shares;

@@ -1,0 +1,128 @@
+//! The card with which a validator answers a proposer's request.
+
+use anyhow::{Context, Result};
+use morrow_client::get_unix_ms;
+use morrow_crypto::{PublicKey, Signature};
+use morrow_dkg::{Card, ChangeCard};
+use morrow_keys::{CardRole, CardSecret};
+use morrow_node::{DocumentSet, LocalValidator};
+use morrow_types::{Configuration, Document, EpochMember, Topic, encode};
+
+use crate::member_record::find_record;
+use crate::reconfigure::{DocumentAccess, KeyStore};
+
+/// A card answers every request for this long, so that requests cannot fill the key directory.
+const CARD_REUSE_MS: u64 = 24 * 3600 * 1000;
+
+#[derive(Default)]
+pub struct CardWriter {
+    answered_requests: Vec<Signature>,
+}
+
+/// Returns the valid card that the validator of `member` has published, after its time of creation.
+pub fn find_published_card(set: &DocumentSet, member: &EpochMember) -> Option<(u64, ChangeCard)> {
+    let current = set.get_scope().get_current();
+    let document = set.find_document(
+        Topic::Card {
+            epoch: current.change.epoch + 1,
+        },
+        member.identity,
+    )?;
+    let card: ChangeCard = document.decode_body().ok()?;
+    let is_valid = (
+        card.network,
+        card.member,
+        card.keys.identity,
+        card.admin_key,
+        &card.keys.name,
+    ) == (
+        current.change.network,
+        Some(member.id),
+        member.identity,
+        member.admin_key,
+        &member.name,
+    ) && card.is_fresh(current)
+        && card.validate(current).is_ok();
+    is_valid.then_some((document.version, card))
+}
+
+/// Returns whether a validator answers a request with its card of `created_ms`.
+pub fn is_card_recent(created_ms: u64) -> bool {
+    get_unix_ms().saturating_sub(created_ms) < CARD_REUSE_MS
+}
+
+impl CardWriter {
+    pub fn answer_requests(&mut self, validator: &LocalValidator) -> Result<()> {
+        let (current, requests) = validator.read_documents(|set| {
+            let current = set.get_scope().get_current().clone();
+            let topic = Topic::CardRequest {
+                epoch: current.change.epoch + 1,
+            };
+            let find_request =
+                |identity: PublicKey| Some(set.find_document(topic, identity)?.signature);
+            let requests = Vec::from_iter(
+                current
+                    .change
+                    .get_identities()
+                    .into_iter()
+                    .filter_map(find_request),
+            );
+            (current, requests)
+        });
+        if requests
+            .iter()
+            .any(|it| !self.answered_requests.contains(it))
+            && let Some(member) = current.change.find_member(validator.get_member())
+            && !validator
+                .read_documents(|set| find_published_card(set, member))
+                .is_some_and(|(time, _)| is_card_recent(time))
+        {
+            publish_card(validator, &current, member)?;
+        }
+        self.answered_requests = requests;
+        Ok(())
+    }
+}
+
+fn publish_card(
+    validator: &LocalValidator,
+    current: &Configuration,
+    member: &EpochMember,
+) -> Result<()> {
+    let identity = validator
+        .find_identity(member.identity)
+        .context("the current identity key is not loaded")?;
+    let store = KeyStore::open(&validator.get_setup().config_path)?;
+    let peer = &store.config.peer;
+    let address = (find_record(validator, member.admin_key).map(|(_, record)| record.peer_address))
+        .or_else(|| {
+            peer.addresses
+                .get(member.id.as_usize())
+                .filter(|it| !it.is_empty())
+                .cloned()
+        })
+        .unwrap_or_else(|| peer.listen.to_string());
+    let [secret, next_secret] = [(); 2].map(|()| CardSecret::generate(identity.clone()));
+    let keys = Card::create_with_identity(&secret.decryption, &identity, &member.name, &address)?;
+    let next_key = next_secret.decryption.derive_encryption_key();
+    let mut card = ChangeCard::new(current, Some(member.id), member.admin_key, keys, next_key);
+    card.sign_with_identity(&identity);
+    store.reserve_directory()?;
+    secret.save(
+        &store.key_directory,
+        CardRole::Current,
+        current.change.epoch,
+    )?;
+    next_secret.save(&store.key_directory, CardRole::Next, current.change.epoch)?;
+    let topic = Topic::Card {
+        epoch: current.change.epoch + 1,
+    };
+    let version = validator.choose_version(topic, member.identity);
+    validator.publish_document(Document::sign(
+        card.network,
+        topic,
+        &identity,
+        version,
+        encode(&card),
+    ))
+}

@@ -1,0 +1,204 @@
+//! What a validator does by itself in a change: its card, the key ceremony, the backup, its
+//! readiness and the package. It deals only for a change that a quorum and its own admin approved.
+
+mod attempt;
+mod backup;
+mod card;
+mod ceremony;
+mod package;
+mod round_timer;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use morrow_crypto::Digest;
+use morrow_node::{DocumentSet, LocalValidator};
+use morrow_types::{Document, Topic, encode};
+
+use self::attempt::Attempt;
+pub(super) use self::card::{find_published_card, is_card_recent};
+use super::{DocumentAccess, KeyStore, RemoteDocuments};
+
+const STEP_INTERVAL: Duration = Duration::from_millis(500);
+/// A failed step can involve a key service or a backup system.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+impl DocumentAccess for LocalValidator {
+    fn read_documents<T>(&self, read: impl FnOnce(&DocumentSet) -> T) -> T {
+        LocalValidator::read_documents(self, read)
+    }
+
+    fn publish_document(&self, document: Document) -> Result<()> {
+        LocalValidator::publish_document(self, document)
+    }
+}
+
+/// Delays the repetition of a failed task, and logs each of its errors once.
+#[derive(Default)]
+struct RetryState(Option<(Instant, String)>);
+
+impl RetryState {
+    fn run_task(&mut self, description: &str, task: impl FnOnce() -> Result<()>) {
+        if self
+            .0
+            .as_ref()
+            .is_some_and(|(time, _)| time.elapsed() < RETRY_INTERVAL)
+        {
+            return;
+        }
+        let previous = self.0.take().map(|(_, error)| error);
+        if let Err(error) = task() {
+            let error = format!("{error:#}");
+            if previous.as_ref() != Some(&error) {
+                tracing::error!(error, "{description}");
+            }
+            self.0 = Some((Instant::now(), error));
+        }
+    }
+}
+
+/// Carries out the part of `validator` in every change.
+pub fn run_changes(validator: &LocalValidator) -> ! {
+    let mut attempts = BTreeMap::<Digest, (Attempt, RetryState)>::new();
+    let (mut card_retry, mut cleanup_retry) = (RetryState::default(), RetryState::default());
+    let (mut card_writer, mut cleaned_epoch) = (card::CardWriter::default(), 0);
+    loop {
+        std::thread::sleep(STEP_INTERVAL);
+        let (scope, approved) = validator.read_documents(|set| {
+            let approved = set.iter_changes().filter(|it| it.is_approved());
+            (set.get_scope().clone(), Vec::from_iter(approved.cloned()))
+        });
+        let current = &scope.get_current().change;
+        card_retry.run_task("cannot write a card", || {
+            card_writer.answer_requests(validator)
+        });
+
+        attempts.retain(|digest, (attempt, _)| {
+            approved.iter().any(|it| it.digest == *digest) || restore_proposal(validator, attempt)
+        });
+        for change in approved {
+            // Another joiner can have this id in a rival change.
+            let is_member = change
+                .parent
+                .change
+                .find_member(validator.get_member())
+                .is_some();
+            let member = (change.proposal.change.find_member(validator.get_member()))
+                .filter(|it| is_member || validator.find_identity(it.identity).is_some());
+            if let Some(member) = member.cloned() {
+                let path = &validator.get_setup().config_path;
+                (attempts.entry(change.digest)).or_insert_with(|| {
+                    (
+                        Attempt::new(path, change, member, validator),
+                        RetryState::default(),
+                    )
+                });
+            }
+        }
+        for (attempt, retry) in attempts.values_mut() {
+            retry.run_task("cannot carry out an approved change", || {
+                attempt.advance(validator)
+            });
+            attempt
+                .take_due_packages(validator)
+                .into_iter()
+                .for_each(|it| validator.submit_package(it));
+        }
+        if cleaned_epoch < current.epoch {
+            cleanup_retry.run_task("cannot delete a superseded ceremony", || {
+                super::key_store::delete_superseded_ceremonies(
+                    &validator.get_setup().config,
+                    current,
+                )?;
+                cleaned_epoch = current.epoch;
+                Ok(())
+            });
+        }
+    }
+}
+
+/// Publishes a withdrawn proposal again if this member is ready for it, and returns whether it did.
+/// That change can still activate, and a skipped member then needs its documents.
+fn restore_proposal(validator: &LocalValidator, attempt: &Attempt) -> bool {
+    let change = attempt.get_change();
+    let (next, member) = (
+        &change.proposal.change,
+        change.parent.change.find_member(validator.get_member()),
+    );
+    let topic = Topic::Proposal { epoch: next.epoch };
+    let Some(identity) = member
+        .filter(|_| attempt.is_ready())
+        .and_then(|it| validator.find_identity(it.identity))
+    else {
+        return false;
+    };
+    // Version 0 never replaces this member's own proposal.
+    validator
+        .publish_document(Document::sign(
+            next.network,
+            topic,
+            &identity,
+            0,
+            encode(&change.proposal),
+        ))
+        .is_ok()
+}
+
+/// Does a validator's part for a member that cannot start one without a share: a joiner, or a member
+/// that has lost its keys. Passes each new state to `report`, and returns once the member is ready.
+pub fn receive_share(
+    documents: &RemoteDocuments,
+    config_path: &Path,
+    mut report: impl FnMut(&str) -> Result<()>,
+) -> Result<()> {
+    let store = KeyStore::open(config_path)?;
+    let (mut attempt, mut reported) = (None::<Attempt>, String::new());
+    while !attempt.as_ref().is_some_and(Attempt::is_ready) {
+        documents.fetch_updates(true)?;
+        let description = match &mut attempt {
+            Some(attempt) => {
+                attempt.advance(documents)?;
+                attempt.get_description()
+            }
+            None => {
+                attempt = find_own_attempt(documents, &store)?;
+                "waiting for a quorum of approvals"
+            }
+        };
+        if description != reported {
+            report(description)?;
+            description.clone_into(&mut reported);
+        }
+        std::thread::sleep(STEP_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Selects the latest change that has a card of `store`. Returns `None` until a quorum approves it.
+fn find_own_attempt(documents: &RemoteDocuments, store: &KeyStore) -> Result<Option<Attempt>> {
+    let mut changes = documents.read_documents(|set| Vec::from_iter(set.iter_changes().cloned()));
+    changes.sort_by_key(|it| {
+        (
+            it.is_approved(),
+            it.proposal.change.epoch,
+            it.proposal.change.activation_ms,
+        )
+    });
+    loop {
+        let change = (changes.pop()).with_context(|| {
+            store.describe_missing_card("no proposed change has a card of these key files")
+        })?;
+        let next = &change.proposal.change;
+        if let Some(member) = store
+            .find_card(next)?
+            .and_then(|card| next.find_member(card.member))
+            .cloned()
+        {
+            return Ok(change
+                .is_approved()
+                .then(|| Attempt::new(&store.config_path, change, member, documents)));
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! Replicates signed documents among validators: member records, and the steps of changes.
+//! The machine never sees them.
+
+mod records;
+mod replicator;
+mod scope;
+mod set;
+mod store;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use self::records::RecordApplier;
+pub use self::records::{check_record_certificates, read_record_certificates};
+pub(crate) use self::replicator::{DocumentInbox, spawn_replicator};
+pub use self::scope::DocumentScope;
+pub use self::set::{DocumentSet, PublishedChange};
+pub(crate) use self::store::DocumentStore;

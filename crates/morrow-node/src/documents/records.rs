@@ -1,0 +1,114 @@
+//! Puts the members' records into effect: the addresses to dial, and the clients to admit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use morrow_service::certificates::{Certificate, CertificateFile};
+use morrow_types::{Document, MemberId, MemberRecord};
+
+use super::DocumentSet;
+use crate::api::Authenticator;
+use crate::peer::PeerAddresses;
+
+struct AppliedRecord {
+    document: Arc<Document>,
+    peer_address: String,
+    clients: Arc<[Certificate]>,
+}
+
+pub struct RecordApplier {
+    authenticator: Authenticator,
+    peer_addresses: PeerAddresses,
+    records: BTreeMap<MemberId, AppliedRecord>,
+}
+
+impl RecordApplier {
+    pub fn new(authenticator: Authenticator, peer_addresses: PeerAddresses) -> Self {
+        Self {
+            authenticator,
+            peer_addresses,
+            records: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn apply_records(&mut self, set: &DocumentSet) {
+        let mut previous = std::mem::take(&mut self.records);
+        let mut has_new_record = false;
+        for (member, document) in set.iter_records() {
+            let unchanged = previous
+                .remove(&member)
+                .filter(|it| Arc::ptr_eq(&it.document, document));
+            has_new_record |= unchanged.is_none();
+            self.records.insert(
+                member,
+                unchanged.unwrap_or_else(|| parse_record(member, document)),
+            );
+        }
+        if has_new_record || !previous.is_empty() {
+            let records = self.records.iter().filter(|(_, it)| !it.clients.is_empty());
+            self.authenticator
+                .set_member_clients(records.map(|(id, it)| (*id, it.clients.clone())).collect());
+        }
+        let cards = (set.iter_changes().filter(|it| it.is_approved()))
+            .flat_map(|it| it.proposal.iter_addresses());
+        self.peer_addresses.set_published(
+            self.records
+                .iter()
+                .map(|(id, it)| (*id, it.peer_address.clone()))
+                .collect(),
+            cards
+                .map(|(id, address)| (id, address.to_owned()))
+                .collect(),
+        );
+    }
+}
+
+fn parse_record(member: MemberId, document: &Arc<Document>) -> AppliedRecord {
+    let record: MemberRecord = document
+        .decode_body()
+        .expect("the set has validated the record");
+    tracing::debug!(%member, version = document.version, "applied a member record");
+    let certificates = record.client_certificates.iter();
+    AppliedRecord {
+        document: document.clone(),
+        clients: certificates
+            .filter_map(|der| parse_client_certificate(member, der).ok())
+            .collect(),
+        peer_address: record.peer_address,
+    }
+}
+
+/// A certificate must name its member. Otherwise a hostile member could list another bank's
+/// certificate, and then use up the quotas that this client would share with its own.
+fn parse_client_certificate(member: MemberId, der: &[u8]) -> Result<Certificate> {
+    let (certificate, unit) = (
+        Certificate::from_der(der)?,
+        format!("morrow-member-{member}"),
+    );
+    ensure!(
+        certificate.has_organizational_unit(&unit),
+        "a client certificate lacks OU={unit} in its subject; issue it with `-subj /OU={unit}/CN=NAME`"
+    );
+    Ok(certificate)
+}
+
+/// Fails if validators or clients would ignore a certificate in the record of `member`.
+pub fn check_record_certificates(member: MemberId, record: &MemberRecord) -> Result<()> {
+    for der in record.api.iter().flat_map(|api| &api.ca_certificates) {
+        Certificate::from_der(der).context("invalid CA certificate")?;
+    }
+    (record.client_certificates.iter())
+        .try_for_each(|der| parse_client_certificate(member, der).map(drop))
+}
+
+/// Returns the distinct certificates in the PEM files at `paths`, without the issuers in each file.
+pub fn read_record_certificates(paths: &[PathBuf]) -> Result<Vec<Vec<u8>>> {
+    let mut certificates = BTreeSet::new();
+    for path in paths {
+        let file = CertificateFile::read_client_certificates(path)?;
+        certificates.extend(file.certificates.iter().map(|it| it.der.to_vec()));
+    }
+    Ok(certificates.into_iter().collect())
+}

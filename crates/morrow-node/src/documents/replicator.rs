@@ -1,0 +1,200 @@
+//! Anti-entropy: a validator sends the digest of its documents to random peers, and a peer with
+//! another digest asks for those that it lacks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use morrow_crypto::Digest;
+use morrow_types::{
+    Configuration, Document, DocumentError, DocumentKey, DocumentMessage, Envelope, MemberId,
+    Message,
+};
+use rand::seq::IteratorRandom;
+
+use super::{DocumentScope, DocumentSet, DocumentStore, RecordApplier};
+use crate::lock::Mutex;
+use crate::membership::Membership;
+use crate::peer::{Destination, MeshHandle};
+use crate::snapshot::SnapshotCell;
+use crate::threads::{Supervisor, ThreadClass};
+
+/// Each step sends at most one summary and one query.
+const STEP_INTERVAL: Duration = Duration::from_millis(50);
+/// The queries that a step answers, and the answers that it verifies.
+const MESSAGES_PER_STEP: usize = 2;
+const STEPS_PER_IDLE_SUMMARY: u64 = 20;
+/// For this long after an update, each step sends a summary and a query.
+const ACTIVE_PERIOD: Duration = Duration::from_secs(1);
+/// Limits the writes that an author causes by replacing its document.
+const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+type PeerMessages = Mutex<BTreeMap<MemberId, Arc<DocumentMessage>>>;
+
+/// Takes each peer's latest message of each kind from the consensus thread.
+#[derive(Default)]
+pub struct DocumentInbox {
+    summaries: Mutex<BTreeMap<MemberId, Digest>>,
+    queries: PeerMessages,
+    answers: PeerMessages,
+}
+
+impl DocumentInbox {
+    pub fn receive_message(&self, peer: MemberId, message: &Arc<DocumentMessage>) {
+        match **message {
+            DocumentMessage::Summary(digest) => drop(self.summaries.lock().insert(peer, digest)),
+            DocumentMessage::Query(_) => drop(self.queries.lock().insert(peer, message.clone())),
+            DocumentMessage::Answer(_) => drop(self.answers.lock().insert(peer, message.clone())),
+        }
+    }
+}
+
+/// The choice is random, so that hostile peers cannot keep the others waiting.
+fn take_random_entry<T>(entries: &Mutex<BTreeMap<MemberId, T>>) -> Option<(MemberId, T)> {
+    let mut entries = entries.lock();
+    let peer = *entries.keys().choose(&mut rand::rng())?;
+    entries.remove_entry(&peer)
+}
+
+/// The stored records are in effect when this returns.
+pub fn spawn_replicator(
+    supervisor: &Supervisor,
+    store: Arc<DocumentStore>,
+    applier: RecordApplier,
+    genesis: Arc<Configuration>,
+    snapshot: SnapshotCell,
+    bulk: MeshHandle,
+) -> Result<Arc<DocumentInbox>> {
+    let inbox = Arc::<DocumentInbox>::default();
+    let mut replicator = Replicator {
+        membership: snapshot.get().membership.clone(),
+        inbox: inbox.clone(),
+        update_count: 0,
+        summary: None,
+        active_until: Instant::now(),
+        insertion_times: BTreeMap::new(),
+        store,
+        applier,
+        genesis,
+        snapshot,
+        bulk,
+    };
+    replicator.apply_updates();
+    supervisor.spawn("documents", ThreadClass::Background, move || {
+        for step_number in 0.. {
+            replicator.run_step(step_number);
+            std::thread::sleep(STEP_INTERVAL);
+        }
+        Ok(())
+    })?;
+    Ok(inbox)
+}
+
+struct Replicator {
+    store: Arc<DocumentStore>,
+    applier: RecordApplier,
+    inbox: Arc<DocumentInbox>,
+    genesis: Arc<Configuration>,
+    /// The source of the store's scope.
+    membership: Arc<Membership>,
+    /// The state of the store that `summary` describes.
+    update_count: u64,
+    summary: Option<Digest>,
+    active_until: Instant,
+    insertion_times: BTreeMap<DocumentKey, Instant>,
+    snapshot: SnapshotCell,
+    bulk: MeshHandle,
+}
+
+impl Replicator {
+    fn run_step(&mut self, step_number: u64) {
+        let membership = self.snapshot.get().membership.clone();
+        if !Arc::ptr_eq(&membership, &self.membership) {
+            self.store
+                .set_scope(DocumentScope::from_membership(&membership, &self.genesis));
+            self.membership = membership;
+        }
+        self.insertion_times
+            .retain(|_, time| time.elapsed() < MIN_REPLACEMENT_INTERVAL);
+        let inbox = self.inbox.clone();
+        for messages in [&inbox.answers, &inbox.queries].repeat(MESSAGES_PER_STEP) {
+            if let Some((peer, message)) = take_random_entry(messages) {
+                self.handle_message(peer, &message);
+            }
+        }
+        self.apply_updates();
+
+        let is_active = Instant::now() < self.active_until;
+        inbox
+            .summaries
+            .lock()
+            .retain(|_, digest| Some(*digest) != self.summary);
+        let source = (take_random_entry(&inbox.summaries).map(|(peer, _)| peer))
+            .or_else(|| is_active.then(|| self.choose_peer())?);
+        if let Some(peer) = source {
+            self.send_message(
+                peer,
+                DocumentMessage::Query(self.store.read_set(DocumentSet::list_ids)),
+            );
+        }
+        if (is_active || step_number.is_multiple_of(STEPS_PER_IDLE_SUMMARY))
+            && let Some((summary, peer)) = self.summary.zip(self.choose_peer())
+        {
+            self.send_message(peer, DocumentMessage::Summary(summary));
+        }
+    }
+
+    fn handle_message(&mut self, peer: MemberId, message: &DocumentMessage) {
+        match message {
+            DocumentMessage::Summary(_) => {}
+            DocumentMessage::Query(ids) => {
+                let documents = self
+                    .store
+                    .read_set(|set| set.select_missing_documents(ids, true));
+                if !documents.is_empty() {
+                    self.send_message(peer, DocumentMessage::Answer(documents));
+                }
+            }
+            DocumentMessage::Answer(documents) => self.add_documents(peer, documents),
+        }
+    }
+
+    fn add_documents(&mut self, peer: MemberId, documents: &[Arc<Document>]) {
+        for document in documents {
+            if self.insertion_times.contains_key(&document.key) {
+                continue;
+            }
+            match self.store.add_copy(document) {
+                Ok(true) => drop(self.insertion_times.insert(document.key, Instant::now())),
+                // An honest peer can know more approvals, or other parts of a flood.
+                Ok(false)
+                | Err(DocumentError::UnknownAuthor(_) | DocumentError::QuotaExceeded(_)) => {}
+                Err(error) => return tracing::debug!(%peer, %error, "refused a document"),
+            }
+        }
+    }
+
+    fn apply_updates(&mut self) {
+        self.store.read_set(|set| {
+            if set.get_update_count() != self.update_count {
+                (self.update_count, self.summary) = (set.get_update_count(), set.compute_summary());
+                self.active_until = Instant::now() + ACTIVE_PERIOD;
+                self.applier.apply_records(set);
+            }
+        });
+    }
+
+    fn choose_peer(&self) -> Option<MemberId> {
+        let snapshot = self.snapshot.get();
+        (snapshot.membership.configuration.change.iter_member_ids())
+            .filter(|&id| snapshot.registry.is_connected(id))
+            .choose(&mut rand::rng())
+    }
+
+    fn send_message(&self, peer: MemberId, message: DocumentMessage) {
+        let envelope = Envelope::new(0, Message::Documents(message.into()));
+        self.bulk.send(Destination::Peer(peer), envelope);
+        self.bulk.flush();
+    }
+}

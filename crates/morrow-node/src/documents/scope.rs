@@ -1,0 +1,58 @@
+//! The epochs whose documents are kept.
+
+use std::sync::Arc;
+
+use morrow_types::{Change, Configuration};
+
+use crate::membership::Membership;
+
+/// Covers the changes that can end the current epoch, and the one that made the current group key.
+/// A skipped member computes its share from the latter.
+#[derive(Clone, PartialEq)]
+pub struct DocumentScope {
+    current: Arc<Configuration>,
+    /// The last configuration of the previous group key, and the first of the current one.
+    key_origin: Option<(Arc<Configuration>, Arc<Configuration>)>,
+}
+
+impl DocumentScope {
+    /// `find_configuration` returns the configuration of an earlier epoch, if it is known.
+    pub fn new(
+        current: Arc<Configuration>,
+        find_configuration: impl Fn(u64) -> Option<Arc<Configuration>>,
+    ) -> Self {
+        let key_origin = current.change.key.as_ref().and_then(|key| {
+            find_configuration(key.first_epoch - 1).zip(find_configuration(key.first_epoch))
+        });
+        Self {
+            current,
+            key_origin,
+        }
+    }
+
+    pub(crate) fn from_membership(membership: &Membership, genesis: &Arc<Configuration>) -> Self {
+        Self::new(membership.configuration.clone(), |epoch| {
+            let later = membership.handovers.iter().map(|it| &it.configuration);
+            (later.chain([genesis]).find(|it| it.change.epoch == epoch)).cloned()
+        })
+    }
+
+    /// Returns the configuration of the current epoch.
+    pub fn get_current(&self) -> &Arc<Configuration> {
+        &self.current
+    }
+
+    /// Returns the configuration that precedes `epoch`, if the scope covers that epoch's changes.
+    pub fn find_parent(&self, epoch: u64) -> Option<&Arc<Configuration>> {
+        let earlier = self.key_origin.iter().map(|(parent, _)| parent);
+        (earlier.chain([&self.current])).find(|parent| parent.change.epoch + 1 == epoch)
+    }
+
+    /// Returns whether `change` has made the current group key, or would start the next epoch.
+    pub(super) fn covers_change(&self, change: &Change) -> bool {
+        if change.epoch == self.current.change.epoch + 1 {
+            return self.current.validate_change(change).is_ok();
+        }
+        (self.key_origin.as_ref()).is_some_and(|(_, first)| first.change == *change)
+    }
+}

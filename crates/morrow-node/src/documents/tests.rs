@@ -1,0 +1,184 @@
+use std::sync::Arc;
+
+use morrow_crypto::{Digest, SigningKey, hash_parts};
+use morrow_dkg::ChangeProposal;
+use morrow_types::{
+    Configuration, Document, DocumentError, Genesis, MemberRecord, Parameters, Topic, encode,
+};
+
+use super::{DocumentScope, DocumentSet};
+
+struct Fixture {
+    current: Arc<Configuration>,
+    keys: Vec<SigningKey>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (genesis, keys) =
+            Genesis::deal::<morrow_crypto::Bls>(4, 3, Parameters::default(), [1; 32]);
+        Self {
+            current: Configuration::from_genesis(&genesis).into(),
+            keys: keys.identities,
+        }
+    }
+
+    fn create_set(&self) -> DocumentSet {
+        DocumentSet::new(DocumentScope::new(self.current.clone(), |_| None))
+    }
+
+    fn sign_document(
+        &self,
+        member: usize,
+        topic: Topic,
+        version: u64,
+        body: Vec<u8>,
+    ) -> Arc<Document> {
+        Document::sign(
+            self.current.change.network,
+            topic,
+            &self.keys[member],
+            version,
+            body,
+        )
+        .into()
+    }
+
+    fn sign_record(&self, version: u64, address: &str) -> Arc<Document> {
+        let record = MemberRecord {
+            peer_address: address.into(),
+            ..Default::default()
+        };
+        self.sign_document(3, Topic::Record, version, encode(&record))
+    }
+
+    fn sign_ceremony_message(&self, member: usize, change: Digest, body: Vec<u8>) -> Arc<Document> {
+        self.sign_document(
+            member,
+            Topic::Ceremony {
+                epoch: 1,
+                change,
+                body_digest: hash_parts(&[&body]),
+            },
+            0,
+            body,
+        )
+    }
+
+    /// Returns a set with a proposal and `approval_count` approvals, and the digest of its change.
+    fn create_proposed_set(&self, approval_count: usize) -> (DocumentSet, Digest) {
+        let (mut set, proposal) = (
+            self.create_set(),
+            ChangeProposal {
+                change: self.current.create_change(),
+                cards: Vec::new(),
+            },
+        );
+        let change = proposal.change.compute_digest(Digest::ZERO);
+        set.insert_document(&self.sign_document(
+            0,
+            Topic::Proposal { epoch: 1 },
+            1,
+            encode(&proposal),
+        ))
+        .unwrap();
+        for member in 0..approval_count {
+            set.insert_document(&self.sign_document(
+                member,
+                Topic::Approval { epoch: 1, change },
+                0,
+                Vec::new(),
+            ))
+            .unwrap();
+        }
+        (set, change)
+    }
+}
+
+#[test]
+fn equivocated_and_replayed_records_leave_the_same_one_in_any_order() {
+    let fixture = Fixture::new();
+    let records = [(2, "a:1"), (2, "b:1"), (1, "c:1")]
+        .map(|(version, address)| fixture.sign_record(version, address));
+    let results = [[0, 1, 2], [2, 1, 0]].map(|order| {
+        let mut set = fixture.create_set();
+        for index in order {
+            set.insert_document(&records[index]).unwrap();
+        }
+        Vec::from_iter(set.iter_documents().cloned())
+    });
+    assert_eq!(results[0], results[1]);
+    assert_eq!((results[0].len(), results[0][0].version), (1, 2));
+}
+
+#[test]
+fn record_needs_the_current_admin_key_and_this_network() {
+    let fixture = Fixture::new();
+    let (mut set, record) = (fixture.create_set(), fixture.sign_record(1, "a:1"));
+    let other_network = Document::sign(
+        Digest::ZERO,
+        Topic::Record,
+        &fixture.keys[3],
+        1,
+        record.body.clone(),
+    );
+    for forged in [
+        other_network,
+        Document {
+            version: 9,
+            ..(*record).clone()
+        },
+    ] {
+        assert_eq!(
+            set.insert_document(&forged.into()),
+            Err(DocumentError::InvalidSignature)
+        );
+    }
+    assert_eq!(set.insert_document(&record), Ok(true));
+    let mut next = (*fixture.current).clone();
+    next.change.members[3].admin_key = SigningKey::from_seed([9; 32]).public_key();
+    assert_eq!(
+        set.set_scope(DocumentScope::new(next.into(), |_| None)),
+        [record.key]
+    );
+    assert_eq!(
+        set.insert_document(&record),
+        Err(DocumentError::UnknownAuthor(record.key.author))
+    );
+}
+
+#[test]
+fn ceremony_message_needs_a_quorum_of_approvals_and_cannot_be_replaced() {
+    let fixture = Fixture::new();
+    let (mut unapproved, change) = fixture.create_proposed_set(2);
+    let message = fixture.sign_ceremony_message(3, change, vec![1]);
+    assert!(unapproved.insert_document(&message).is_err());
+    let (mut set, _) = fixture.create_proposed_set(3);
+    assert_eq!(set.insert_document(&message), Ok(true));
+    assert!(
+        set.insert_document(&fixture.sign_document(3, message.key.topic, 1, vec![2]))
+            .is_err()
+    );
+}
+
+#[test]
+fn flood_is_bounded_and_does_not_displace_an_honest_document() {
+    let fixture = Fixture::new();
+    let [(mut source, change), (mut target, _)] = [0_u8, 1].map(|variant| {
+        let (mut set, change) = fixture.create_proposed_set(3);
+        let flood = (0..600_u16).map(|index| {
+            fixture.sign_ceremony_message(3, change, encode(&(variant, index)).repeat(500))
+        });
+        assert_eq!(
+            flood.filter(|it| set.insert_document(it).is_ok()).count(),
+            512
+        );
+        (set, change)
+    });
+    let honest = fixture.sign_ceremony_message(1, change, vec![1]);
+    source.insert_document(&honest).unwrap();
+    let mut answer = source.select_missing_documents(&target.list_ids(), true);
+    assert!(answer.len() < 100);
+    answer.retain(|it| target.insert_document(it).is_ok());
+    assert_eq!(answer, [honest]);
+}

@@ -1,0 +1,115 @@
+//! `morrow member`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use morrow_ceremony::member_record::{RecordRequest, list_members, publish_record};
+use morrow_ceremony::reconfigure::RemoteDocuments;
+use serde_json::json;
+
+use super::reconfigure::{MemberArguments, SignerArguments, open_network};
+use crate::client::connection::ConnectionArguments;
+use crate::output::{print_json, print_line};
+
+/// Publish or list the members' addresses and certificates
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Publish(Box<PublishArguments>),
+    List(Box<ListArguments>),
+}
+
+/// Sign this member's record with its admin key, and give it to every validator
+///
+/// An omitted flag keeps its published value.
+#[derive(clap::Args)]
+struct PublishArguments {
+    /// Where other validators connect
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where clients connect, such as https://validator.example:7001
+    #[arg(long, value_name = "URL")]
+    api_url: Option<String>,
+    /// The authorities that may have issued the API's certificate, or that certificate if it is self-signed (PEM)
+    #[arg(long, value_name = "FILE", num_args = 0..)]
+    ca_certificate: Option<Vec<PathBuf>>,
+    /// All client certificates of this bank (PEM). Each needs OU=morrow-member-ID in its subject
+    #[arg(long, value_name = "FILE", num_args = 0..)]
+    client: Option<Vec<PathBuf>>,
+    /// Sign with the admin key that an approved change gives this member
+    #[arg(long)]
+    next_admin_key: bool,
+    #[command(flatten)]
+    member: MemberArguments,
+    #[command(flatten)]
+    signer: SignerArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+/// List the current members with their verified records
+#[derive(clap::Args)]
+struct ListArguments {
+    /// Print one JSON object for each member
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Publish(arguments) => run_publish(*arguments),
+        Command::List(arguments) => run_list(&arguments),
+    }
+}
+
+fn run_publish(arguments: PublishArguments) -> Result<()> {
+    let request = RecordRequest {
+        peer_address: arguments.address,
+        api_url: arguments.api_url,
+        ca_certificate_paths: arguments.ca_certificate,
+        client_paths: arguments.client,
+        is_for_next_admin_key: arguments.next_admin_key,
+    };
+    let (network, signer) = (
+        open_network(&arguments.connection)?,
+        arguments.signer.load_signer()?,
+    );
+    let documents = RemoteDocuments::fetch(&network)?;
+    let outcome = arguments
+        .member
+        .act_as_member(|admin| publish_record(&documents, &request, admin, &signer))?;
+    arguments.signer.report_outcome(outcome)
+}
+
+fn run_list(arguments: &ListArguments) -> Result<()> {
+    let network = open_network(&arguments.connection)?;
+    for (member, record) in list_members(&RemoteDocuments::fetch(&network)?) {
+        let mut description = "no record".to_owned();
+        let record = record.map(|(version, record)| {
+            let (url, count) = (record.api.map(|api| api.url), record.client_certificates.len());
+            description = format!(
+                "version {version}, peers at {}, API at {}, {count} client certificates",
+                record.peer_address,
+                url.as_deref().unwrap_or("no URL")
+            );
+            json!({ "version": version, "address": record.peer_address, "api_url": url, "client_certificate_count": count })
+        });
+        if arguments.json {
+            print_json(&json!({ "id": member.id, "name": member.name, "record": record }))?;
+        } else {
+            print_line(format_args!(
+                "{} {}: {description}",
+                member.id,
+                member.name.escape_debug()
+            ))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! Validators replicate the members' records, dial those addresses and admit those clients.
+
+use morrow_api::proto::{ListMemberRecordsRequest, membership_client::MembershipClient};
+use morrow_client::Connector;
+use rcgen::{CertificateParams, DnType, KeyPair};
+use rustix::process::Signal;
+
+use super::certificates::{open_block_stream, wait_until_closed};
+use super::tls_network::TlsNetwork;
+use crate::support::*;
+
+/// Writes a certificate that names `member` to `NAME.pem`, and returns its connector to validator 0.
+fn create_client(tls: &TlsNetwork, name: &str, member: usize) -> Connector {
+    let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    (parameters.distinguished_name).push(
+        DnType::OrganizationalUnitName,
+        format!("morrow-member-{member}"),
+    );
+    let certificate = parameters.self_signed(&key).unwrap().pem();
+    tls.network.write_file(&format!("{name}.pem"), &certificate);
+    tls.create_connector(&certificate, &key.serialize_pem())
+}
+
+fn format_publish_command(member: usize, flags: &str) -> String {
+    format!("member publish --directory . --config validator-{member}/config.toml {flags}")
+}
+
+fn publish_client(network: &TestNetwork, member: usize, name: &str) {
+    let flags = format!(
+        "--address {} --client {name}.pem",
+        network.get_address(member, 0)
+    );
+    network.read_output(&format_publish_command(member, &flags));
+}
+
+async fn wait_until_admitted(connector: &Connector) {
+    let poll_status = async {
+        while connector.get_status().await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_status).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_command_admits_or_renews_a_client_and_a_removal_ends_its_access() {
+    // The commands cannot reach validator 0, so it has each record from a peer.
+    let mut tls = TlsNetwork::initialize();
+    tls.network.start_validators(0..VALIDATOR_COUNT);
+    let [old, renewed, removed] = [("old", 2), ("renewed", 2), ("removed", 3)]
+        .map(|(name, member)| create_client(&tls, name, member));
+    assert!(old.get_status().await.is_err());
+    publish_client(&tls.network, 2, "old");
+    wait_until_admitted(&old).await;
+    let stream = open_block_stream(&old).await;
+    publish_client(&tls.network, 2, "renewed");
+    wait_until_closed(stream).await;
+    renewed.get_status().await.unwrap();
+    assert!(old.get_status().await.is_err());
+
+    publish_client(&tls.network, 3, "removed");
+    let foreign_client = format_publish_command(3, "--client renewed.pem");
+    assert_failure(
+        &tls.network.run_client(&foreign_client),
+        1,
+        "lacks OU=morrow-member-3",
+    );
+    wait_until_admitted(&removed).await;
+    tls.reload_config();
+    let stream = open_block_stream(&removed).await;
+    tls.network.write_file("joiners", "127.0.0.1\n");
+    tls.network
+        .read_output("reconfigure rehearse --directory . --add 1 --remove 3 --hosts joiners");
+    wait_until_closed(stream).await;
+    assert!(removed.get_status().await.is_err());
+    renewed.get_status().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_records_connect_validators_that_have_all_moved() {
+    let mut network = TestNetwork::start(&[]);
+    for id in 0..VALIDATOR_COUNT {
+        let address = network.get_address(id + VALIDATOR_COUNT, 0);
+        let flags = format!(
+            "--address {address} --api-url http://{}",
+            network.get_address(id, 1)
+        );
+        network.read_output(&format_publish_command(id, &flags));
+        network.edit_config(id, |config| config.peer.listen = address.parse().unwrap());
+    }
+    for id in 0..VALIDATOR_COUNT {
+        let command = format!(
+            "member list --genesis genesis.json --node http://{}",
+            network.get_address(id, 1)
+        );
+        wait_until("the validator has every record", || {
+            !network.read_output(&command).contains("no record")
+        });
+    }
+    for id in 0..VALIDATOR_COUNT {
+        network.stop_validator(id, Signal::KILL);
+    }
+    network.run_script("truncate -s 9 validator-3/data/documents/*");
+    network.start_validators(0..VALIDATOR_COUNT);
+
+    let url = format!("http://{}", network.get_address(3, 1));
+    let command = format!("member list --genesis genesis.json --node {url}");
+    wait_until("peers replace the damaged records", || {
+        !network.read_output(&command).contains("no record")
+    });
+    let mut client =
+        MembershipClient::new(tonic::transport::Endpoint::new(url).unwrap().connect_lazy());
+    let mut request = ListMemberRecordsRequest {
+        first_member: 1,
+        ..Default::default()
+    };
+    for expected_count in [3, 0] {
+        let response = client
+            .list_member_records(request.clone())
+            .await
+            .unwrap()
+            .into_inner();
+        assert_eq!(response.records.len(), expected_count);
+        request.known_digest = response.digest;
+    }
+}
+
+#[test]
+fn invalid_record_is_refused_with_its_cause() {
+    let network = TestNetwork::start(&[]);
+    network.read_output("keygen --output other.key");
+    for (flags, code, expected) in [
+        ("--client", 2, "the first record needs --address"),
+        ("--address localhost", 1, "expected HOST:PORT"),
+        (
+            "--address localhost:1 --api-url https://localhost:2",
+            1,
+            "has 0 CA certificates",
+        ),
+        (
+            "--address localhost:1 --client genesis.json",
+            1,
+            "no valid PEM certificate",
+        ),
+        (
+            "--address localhost:1 --admin-key other.key",
+            1,
+            "is not that of admin key",
+        ),
+    ] {
+        assert_failure(
+            &network.run_client(&format_publish_command(1, flags)),
+            code,
+            expected,
+        );
+    }
+    assert_eq!(
+        network
+            .read_output("member list --directory .")
+            .matches("no record")
+            .count(),
+        VALIDATOR_COUNT
+    );
+}

@@ -1,0 +1,163 @@
+//! Changes that validators carry out after one proposal and the admins' approvals.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{TestNetwork, wait_until};
+
+impl TestNetwork {
+    /// Returns the digest of the change.
+    fn publish_change(&self, proposer: usize, flags: &str) -> String {
+        let text = self.run_members(
+            proposer..proposer + 1,
+            &format!("propose --directory . {flags}"),
+        );
+        text.split_once("Digest: ").unwrap().1.trim().to_owned()
+    }
+
+    fn approve_digest(&self, ids: std::ops::Range<usize>, digest: &str) {
+        self.run_members(ids, &format!("approve --directory . --digest {digest}"));
+    }
+
+    #[track_caller]
+    fn wait_until_unready(&self, expected: Value) {
+        wait_until("only the expected members are not ready", || {
+            self.run_json("reconfigure status --directory .")[0]["missing_readiness"] == expected
+        });
+    }
+
+    fn wait_for_durable_epoch(&self, epoch: u64) {
+        self.read_output(&format!(
+            "reconfigure wait --directory . --epoch {epoch} --timeout 120"
+        ));
+    }
+
+    fn list_ceremonies(&self, id: usize) -> Vec<String> {
+        let entries = self
+            .get_path(id, "ceremonies")
+            .read_dir()
+            .into_iter()
+            .flatten();
+        entries
+            .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+            .collect()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_whose_admin_has_not_approved_deals_nothing_and_gets_its_share_after_the_handover() {
+    let mut network = TestNetwork::start(&[]);
+    let digest = network.publish_change(1, "--refresh");
+    // Member 0 would coordinate the first round.
+    network.approve_digest(1..4, &digest);
+    network.wait_until_unready(json!([0]));
+    assert!(network.list_ceremonies(0).is_empty());
+    network.stop_validator(0, Signal::KILL);
+    network.run_members(
+        1..3,
+        &format!("skip --directory . --digest {digest} --members 0"),
+    );
+    assert_eq!(
+        network.run_json("reconfigure status --directory .")[0]["stage"],
+        "readiness"
+    );
+    network.run_members(
+        3..4,
+        &format!("skip --directory . --digest {digest} --members 0"),
+    );
+    network.wait_for_durable_epoch(1);
+
+    network.terminate_validators(1..4);
+    network.start_validators(0..4);
+    network.wait_for_log(0, "Wrote the share of member 0 for epoch 1");
+    network.wait_until_only_current_secrets_remain(0);
+    network.stop_validator(3, Signal::KILL);
+    network.submit_transfers(1, 0).await;
+
+    let digest = network.publish_change(0, "--refresh --card-timeout 15");
+    network.approve_digest(0..3, &digest);
+    network.wait_until_unready(json!([3]));
+    network.run_members(
+        0..3,
+        &format!("skip --directory . --digest {digest} --members 3"),
+    );
+    network.wait_for_durable_epoch(2);
+    wait_until("the superseded ceremony is deleted", || {
+        network.list_ceremonies(0) == [format!("2-{digest}")]
+    });
+}
+
+#[test]
+fn change_waits_for_the_backup_and_survives_crashes_and_its_withdrawal() {
+    let mut network = TestNetwork::start(&[]);
+    let backup = network.directory.path().join("backup");
+    let script = format!(
+        "cp -R \"$MORROW_KEY_DIRECTORY/epochs\" {}/epochs",
+        backup.display()
+    );
+    network.edit_config(2, |config| {
+        config.backup_command = ["sh", "-c", &script].map(String::from).into()
+    });
+    let digest = network.publish_change(0, "--refresh");
+    network.approve_digest(0..4, &digest);
+    wait_until("the ceremony starts", || {
+        !network.list_ceremonies(3).is_empty()
+    });
+    for id in 0..4 {
+        network.stop_validator(id, Signal::KILL);
+    }
+    network.start_validators(0..4);
+    network.wait_for_log(2, "backup_command failed");
+    network.wait_until_unready(json!([2]));
+
+    network.publish_change(0, "--lane-weight 1=2");
+    wait_until("a ready member publishes the change again", || {
+        network.run_json("reconfigure status --directory .").len() == 2
+    });
+    std::fs::create_dir(&backup).unwrap();
+    network.wait_for_durable_epoch(1);
+    network.run_script("cmp backup/epochs/*/validator.key validator-2/epochs/*/validator.key");
+}
+
+#[test]
+fn admin_refuses_a_card_whose_secret_its_validator_lacks() {
+    let network = TestNetwork::start(&[]);
+    let digest = network.publish_change(0, "--refresh");
+    network.run_script("rm validator-1/cards/*");
+    network.assert_member_failure(
+        1,
+        &format!("approve --directory . --digest {digest}"),
+        "it is forged or its secret is lost",
+    );
+    let replacement = network.publish_change(0, "--lane-weight 1=2");
+    network.assert_member_failure(
+        2,
+        &format!("approve --directory . --digest {digest}"),
+        "is not pending",
+    );
+    network.approve_digest(0..4, &replacement);
+    network.wait_for_durable_epoch(1);
+    assert!((0..4).all(|id| network.list_ceremonies(id).is_empty()));
+}
+
+#[test]
+fn new_admin_key_must_sign_the_member_record_before_the_handover() {
+    let network = TestNetwork::start(&[]);
+    let publish = "member publish --directory . --config validator-1/config.toml";
+    network.read_output(&format!(
+        "{publish} --address {}",
+        network.get_address(1, 0)
+    ));
+    let text = network.run_members(1..2, "card --directory . --new-identity --output 1.json");
+    let code = text.split_once("confirmation code: ").unwrap().1.trim();
+    let digest = network.publish_change(0, "1.json");
+    network.approve_digest(0..4, &format!("{digest} --confirm {code}"));
+    network.wait_for_log(1, "the next admin key has signed no member record");
+    network.wait_until_unready(json!([1]));
+    network.read_output(&format!("{publish} --next-admin-key"));
+    network.wait_for_durable_epoch(1);
+    assert_eq!(
+        network.run_json("member list --directory .")[1]["record"]["address"],
+        network.get_address(1, 0)
+    );
+}
