@@ -56,12 +56,19 @@ def test_attempt_timeout_follows_the_delay_estimate_of_f_plus_1_validators(
     )
 
     def respond_after_a_tick(context: grpc.ServicerContext) -> proto.TransferResult | bytes:
-        time.sleep(ATTEMPT_TIMEOUT_S / 2)
+        # A copy can reach this validator before the client has read the last refusal.
+        estimates = client._router.delay_estimates._estimates
+        wait_until("all refusals", lambda: len(estimates) >= slow_count)
+        tick_count = set_timing.call_count
+        wait_until(
+            "a tick", lambda: set_timing.call_count > tick_count + 1 or not context.is_active()
+        )
         return respond_with(receipt)(context)
 
     mock.set_responders(*[create_responder(refusal)] * slow_count, respond_after_a_tick)
     client = mock.create_ordered_client()
-    assert client.submit(receipt.transfer) == Acknowledged(receipt)
+    with patch.object(client._router, "set_timing", wraps=client._router.set_timing) as set_timing:
+        assert client.submit(receipt.transfer) == Acknowledged(receipt)
     expected_s = 8.1 if slow_count > HOSTILE_COUNT else ATTEMPT_TIMEOUT_S
     assert client._router.attempt_timeout_s == pytest.approx(expected_s)
 

@@ -25,6 +25,7 @@ from morrow_client import (
     Expired,
     Found,
     Invalid,
+    Memo,
     Node,
     NotYetKnown,
     Receipt,
@@ -37,6 +38,9 @@ from morrow_client._proto import morrow_pb2 as proto
 EXPIRED = create_responder(proto.TransferResult(expired=proto.Expired()))
 INVALID = create_responder(proto.TransferResult(invalid=proto.Invalid()))
 BUSY = create_responder(proto.TransferResult(busy=proto.Busy()))
+PAST_DEADLINE = create_responder(
+    proto.TransferResult(busy=proto.Busy(reason=proto.BUSY_REASON_PAST_DEADLINE))
+)
 PRUNED = create_responder(proto.TransferResult(pruned=proto.Pruned()))
 NOT_YET_KNOWN = create_responder(proto.TransferResult(not_yet_known=proto.NotYetKnown()))
 UNHELPFUL_RESPONDERS = {
@@ -69,6 +73,22 @@ def test_one_validator_cannot_withhold_a_receipt(mock: MockNetwork, name: str) -
     mock.set_responders(UNHELPFUL_RESPONDERS[name], respond_with(receipt))
     assert mock.create_client().submit(receipt.transfer) == Acknowledged(receipt)
     assert mock.create_client().get_receipt(fields.sender, fields.id) == Found(receipt)
+
+
+def test_transfer_past_its_deadline_pauses_after_two_refusals(mock: MockNetwork) -> None:
+    transfer = mock.log.create_transfer(0, memo=Memo(expires_at_ms=1).encode())
+    mock.set_responders(PAST_DEADLINE)
+    outcome = mock.create_client().submit(transfer, timeout_s=4)
+    assert outcome == Unknown(UnknownCause.BUSY, "BUSY_REASON_PAST_DEADLINE")
+    # A late refusal can add copies, one for each other validator.
+    assert 2 <= sum(it.call_count for it in mock.validators) <= 5
+
+
+def test_false_claims_of_a_past_deadline_delay_no_receipt(mock: MockNetwork) -> None:
+    transfer = mock.log.create_transfer(0, memo=Memo(expires_at_ms=2**47).encode())
+    receipt = create_receipt(mock.log.append_block([transfer]), 0)
+    mock.set_responders(*[PAST_DEADLINE] * 3, respond_with(receipt))
+    assert mock.create_ordered_client().submit(transfer, timeout_s=20) == Acknowledged(receipt)
 
 
 def test_false_receipts_are_refused(mock: MockNetwork) -> None:

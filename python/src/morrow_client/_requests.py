@@ -11,6 +11,7 @@ from ._connection import decode_receipt
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .errors import ProofError, StoppedError
+from .memo import Memo
 from .outcome import (
     Acknowledged,
     Conflict,
@@ -166,6 +167,13 @@ class Submission(Request[Outcome]):
 
     def get_fallback_result(self) -> Outcome:
         return self.last_failure
+
+    def is_past_deadline(self) -> bool:
+        """Returns whether the latest refusal and the local clock agree on that."""
+        if self.last_failure != Unknown(UnknownCause.BUSY, "BUSY_REASON_PAST_DEADLINE"):
+            return False
+        deadline_ms = Memo.decode(self._transfer.fields.memo).expires_at_ms
+        return deadline_ms is not None and time.time() * 1000 > deadline_ms
 
     def _may_have_expired(self) -> bool:
         parameters = self._network.parameters

@@ -28,7 +28,8 @@ _FULL_BATCH_MEMO_BYTES = 32 * 1024
 # The next receipt may take this many times as long as the latest.
 _LATENCY_MARGIN = 1.5
 _MIN_REMAINING_S = 1.0
-_TRANSFER_REFUSALS = ("BUSY_REASON_TOO_EARLY", "BUSY_REASON_PAST_DEADLINE")
+# Each attempt of a transfer past its deadline costs the capacity of a lane.
+_PAST_DEADLINE_RETRY_DELAY_S = 30.0
 _OVERLOADED = Unknown(UnknownCause.BUSY, "BUSY_REASON_OVERLOADED")
 
 
@@ -165,13 +166,13 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
             self._router.delay_estimates.record_estimate(time.monotonic(), position, estimate_s)
 
     def _handle_call(self, pending: Pending[Outcome], connection: Connection) -> None:
-        sent_at = pending.calls[connection].started_at
+        request, sent_at = pending.request, pending.calls[connection].started_at
         super()._handle_call(pending, connection)
         router, now, position = self._router, time.monotonic(), self._connections.index(connection)
         if connection in pending.calls:
             return
         with router.lock:
-            match pending.request.result or pending.request.last_failure:
+            match request.result or request.last_failure:
                 case Acknowledged(receipt) | Conflict(receipt):
                     router.record_receipt(now, position, sent_at, receipt.height)
                     router.window.record_receipt(
@@ -184,7 +185,11 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
                 case Expired():
                     router.record_progress(now, position)
                 # An early id or a past deadline is a property of the transfer alone.
-                case Unknown(UnknownCause.BUSY, reason) if reason not in _TRANSFER_REFUSALS:
+                case Unknown() if isinstance(request, Submission) and request.is_past_deadline():
+                    # The first validator may hide the receipt of a copy from before the deadline.
+                    if pending.retry_count > 1:
+                        pending.paused_until = now + _PAST_DEADLINE_RETRY_DELAY_S
+                case Unknown(UnknownCause.BUSY, reason) if reason != "BUSY_REASON_TOO_EARLY":
                     router.record_refusal(now, position, sent_at)
                 case Unknown(UnknownCause.NO_ANSWER):
                     # The call has timed out, and the validator may still order the transfer.
