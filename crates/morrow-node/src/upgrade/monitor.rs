@@ -242,13 +242,18 @@ impl ReleaseMonitor {
     async fn wait_for_upgrade(mut self) -> Result<Release> {
         let mut next_scan_at = Instant::now();
         loop {
-            if self.update_required_versions() || Instant::now() >= next_scan_at {
+            let is_scan_due = self.update_required_versions() || Instant::now() >= next_scan_at;
+            if is_scan_due {
                 self.scan_files();
                 next_scan_at = Instant::now() + SCAN_INTERVAL;
             }
             let required = self.required.to_set();
             for (version, candidate) in &mut self.candidates {
-                candidate.advance_check(&self.arguments, required.contains(version))?;
+                // A check that started between scans could examine a file that its stamps do not
+                // describe. The next scan would then repeat it, even after a wrong PIN.
+                if is_scan_due || matches!(candidate.state, CheckState::Running(_)) {
+                    candidate.advance_check(&self.arguments, required.contains(version))?;
+                }
             }
             self.publish_reports();
             if let Some(candidate) = self.candidates.get(&self.required.current)
