@@ -140,6 +140,8 @@ impl Attempt {
             let next = next.clone();
             if !is_active {
                 self.sign_readiness(documents, &next)?;
+            } else if self.roster.is_some() {
+                run_backup_command(&KeyStore::open(&self.config_path)?)?;
             }
             self.phase = Phase::Ready(next);
         }
@@ -160,7 +162,7 @@ impl Attempt {
                 threshold,
             }))
         } else if latest.change.epoch >= change.epoch && store.keys.find_share(&latest).is_some() {
-            Phase::HoldingShare(latest)
+            Phase::Ready(latest)
         } else {
             Phase::AwaitingShare
         };
@@ -215,9 +217,6 @@ impl Attempt {
             })?);
             lines.iter().for_each(|line| tracing::info!("{line}"));
             ceremony.log_faults();
-            if is_active {
-                run_backup_command(&store)?;
-            }
             self.phase = Phase::HoldingShare(next.into());
         }
         Ok(())

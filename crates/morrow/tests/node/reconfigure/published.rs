@@ -161,3 +161,43 @@ fn new_admin_key_must_sign_the_member_record_before_the_handover() {
         network.get_address(1, 0)
     );
 }
+
+#[test]
+fn skipped_member_repeats_its_failed_backup_after_the_handover() {
+    let network = TestNetwork::start(&[]);
+    let marker = network.directory.path().join("backup/done");
+    network.edit_config(3, |config| {
+        config.backup_command = vec!["touch".into(), marker.display().to_string()]
+    });
+    let digest = network.publish_change(0, "--refresh");
+    network.approve_digest(0..4, &digest);
+    network.wait_for_log(3, "backup_command failed");
+    network.wait_until_unready(json!([3]));
+    network.run_members(
+        0..3,
+        &format!("skip --directory . --digest {digest} --members 3"),
+    );
+    network.wait_for_durable_epoch(1);
+    network.wait_until_only_current_secrets_remain(3);
+    network.run_script("mkdir backup");
+    wait_until("the backup succeeds", || marker.exists());
+}
+
+#[test]
+fn member_that_has_lost_its_key_files_receives_a_share_like_a_joiner() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_validator(3, Signal::TERM);
+    network.run_script("rm validator-3/validator.key");
+    let text = network.run_members(
+        3..4,
+        "card --directory . --member 3 --new-identity --output 3.json",
+    );
+    let code = text.split_once("confirmation code: ").unwrap().1.trim();
+    let flags = format!("{} --confirm {code}", network.publish_change(0, "3.json"));
+    network.approve_digest(0..3, &flags);
+    network.approve_digest(3..4, &format!("{flags} --next-admin-key"));
+    network.run_members(3..4, "receive --directory .");
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_durable_epoch(1);
+    network.wait_until_safe_to_stop(3);
+}
