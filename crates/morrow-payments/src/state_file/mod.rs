@@ -29,11 +29,13 @@ pub(crate) use threads::Durability;
 use threads::Threads;
 
 use crate::account::Account;
+use crate::decision::find_state;
 use crate::engine::errors::check_sender;
 use crate::engine::summary::{self, Summary};
 use crate::engine::{Change, Engine};
 use crate::{
-    LogSpan, LostPayment, PaymentKey, PolicyViolation, Reference, Timestamp, UnreadyCause,
+    LogSpan, LostPayment, Origin, PaymentKey, PolicyViolation, Reference, ReferenceState,
+    Settlement, Timestamp, UnreadyCause,
 };
 
 /// An open record. Clones and tasks share it, and other processes can open the same file.
@@ -90,6 +92,26 @@ impl StateFile {
     /// Returns the number of references that are paid on this network.
     pub async fn count_paid_references(&self) -> Result<u64> {
         self.query(|engine| Ok(engine.get_paid_count())).await
+    }
+
+    /// Returns the recorded payment of `reference`, and its unverified receipt if that is stored. It reads
+    /// no block, so `None` does not mean that the reference is unpaid.
+    pub async fn find_payment(
+        &self,
+        reference: Reference,
+    ) -> Result<Option<(Settlement, Option<Receipt>)>> {
+        self.query(move |engine| {
+            let Some(ReferenceState::Paid(settlement)) =
+                find_state(engine, &reference, Origin::Program)?
+            else {
+                return Ok(None);
+            };
+            Ok(Some((
+                settlement,
+                engine.get_receipt(settlement)?.map(|it| it.receipt),
+            )))
+        })
+        .await
     }
 
     /// Returns the height of the first block that the file has not read.

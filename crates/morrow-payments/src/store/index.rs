@@ -139,11 +139,53 @@ impl Merge {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use morrow_types::encode;
     use rand::prelude::*;
 
     use super::*;
     use crate::engine::IndexKey;
     use crate::store::run::RunReader;
+
+    #[test]
+    fn index_agrees_with_a_map_across_reloads_during_merges() {
+        let connection = Connection::open_in_memory().unwrap();
+        connection
+            .execute_batch(include_str!("schema.sql"))
+            .unwrap();
+        let (mut random, mut expected) = (StdRng::seed_from_u64(1), BTreeSet::<Item>::new());
+        let (mut bytes, mut reloaded_merge_count) = (encode(&Index::default()), 0);
+        for round in 0..100u64 {
+            let (mut index, mut items) = (borsh::from_slice::<Index>(&bytes).unwrap(), Vec::new());
+            reloaded_merge_count += index.merges.len();
+            let mut readers = Vec::from_iter(index.runs.iter().copied().map(RunReader::new));
+            let first_row_id = round.saturating_sub(50) * 2000;
+            for row_id in round * 3000..(round + 1) * 3000 {
+                let new_key = IndexKey(random.random());
+                let old_key = expected
+                    .range((new_key, 0)..)
+                    .next()
+                    .map_or(new_key, |it| it.0);
+                for key in [new_key, old_key] {
+                    let mut row_ids = Vec::new();
+                    for reader in &mut readers {
+                        reader.find_rows(&connection, key, &mut row_ids).unwrap();
+                    }
+                    row_ids.retain(|it| *it >= first_row_id);
+                    row_ids.sort_unstable();
+                    let kept = expected.range((key, first_row_id)..(key, u64::MAX));
+                    assert_eq!(row_ids, Vec::from_iter(kept.map(|it| it.1)));
+                }
+                items.push((if row_id % 4 == 0 { old_key } else { new_key }, row_id));
+            }
+            items.sort_unstable();
+            index.add_items(&connection, &items, first_row_id).unwrap();
+            expected.extend(items);
+            bytes = encode(&index);
+        }
+        assert!(reloaded_merge_count > 0);
+    }
 
     #[test]
     fn index_finds_each_key_during_merges_and_takes_under_32_bytes_for_it() {

@@ -24,6 +24,10 @@ pub struct AccountArguments {
 }
 
 impl AccountArguments {
+    pub fn new(key: PathBuf, state: Option<PathBuf>) -> Self {
+        Self { key, state }
+    }
+
     pub fn read_key(&self) -> Result<AccountKey> {
         AccountKey::read_file(&self.key)
     }
@@ -84,6 +88,10 @@ pub struct PayerFiles {
 }
 
 impl PayerFiles {
+    pub fn iter_state_files(&self) -> impl Iterator<Item = &StateFile> {
+        std::iter::once(&self.state_file).chain(self.predecessors.iter().map(|it| &it.state_file))
+    }
+
     pub fn create_payer(
         &self,
         client: Client,

@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
-use morrow_client::{ClientConfig, Lookup};
+use anyhow::{Context, Result, bail};
+use morrow_client::{ClientConfig, Lookup, ReceiptVerifier};
 use morrow_crypto::PublicKey;
+use morrow_payments::{AccountName, Reference, Settlement};
 use morrow_types::TransferId;
 
+use crate::client::account::AccountArguments;
 use crate::client::connection::ConnectionArguments;
 use crate::client::result::{TransferResult, write_receipt_file};
 use crate::client::run_async;
@@ -17,14 +19,26 @@ use crate::client::run_async;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The sender's public key
-    #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key, required_unless_present = "sequence")]
+    #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key, required_unless_present_any = ["sequence", "reference"])]
     sender: Option<PublicKey>,
     /// The transfer's id
-    #[arg(long, required_unless_present = "sequence")]
+    #[arg(long, required_unless_present_any = ["sequence", "reference"])]
     id: Option<TransferId>,
     /// The transfer's sequence number, in place of --sender and --id
     #[arg(long, value_name = "N", conflicts_with_all = ["sender", "id"], value_parser = clap::value_parser!(u64).range(1..))]
     sequence: Option<u64>,
+    /// Instead, read the receipt of this reference from the state file, without contacting a node
+    #[arg(long, value_name = "TEXT", requires = "key", conflicts_with_all = ["sender", "id", "sequence"])]
+    reference: Option<Reference>,
+    /// The key file that paid --reference, or its successor
+    #[arg(long, value_name = "FILE", requires = "reference")]
+    key: Option<PathBuf>,
+    /// The key's state file [default: KEY.state]
+    #[arg(long, value_name = "FILE", requires = "key")]
+    state: Option<PathBuf>,
+    /// The paying account of a master key
+    #[arg(long, value_name = "NAME", requires = "key")]
+    account: Option<AccountName>,
     /// Write the receipt, for `morrow verify`
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -39,6 +53,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    if let Some((key_path, reference)) = arguments.key.clone().zip(arguments.reference.clone()) {
+        let account = AccountArguments::new(key_path, arguments.state.clone());
+        let reference = reference.with_account(arguments.account.as_ref());
+        return run_async(1, print_stored_receipt(&arguments, account, reference));
+    }
     let Arguments {
         sender, id, json, ..
     } = arguments;
@@ -75,4 +94,37 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let sender = sender.expect("only a lookup by id ends without a receipt");
     TransferResult::new(status, sender, id).print(json)?;
     bail!(message)
+}
+
+async fn print_stored_receipt(
+    arguments: &Arguments,
+    account: AccountArguments,
+    reference: Reference,
+) -> Result<()> {
+    let (network, verifier) = arguments.connection.load_network()?;
+    let files = account
+        .open_payer_files(&account.read_key()?, &arguments.connection)
+        .await?;
+    files
+        .state_file
+        .check_account(&reference)
+        .with_context(|| format!("reference {reference}"))?;
+    for state_file in files.iter_state_files() {
+        let Some((Settlement { sender, id, .. }, receipt)) =
+            state_file.find_payment(reference.clone()).await?
+        else {
+            continue;
+        };
+        let mut verifier = ReceiptVerifier::new(network, verifier);
+        let receipt = receipt.filter(|it| verifier.verify(it).is_ok()).with_context(|| format!(
+            "reference {reference} is recorded as paid, but the state file lacks its receipt. Pass --sender {sender} --id {id} to this command or to `morrow archive receipt`"
+        ))?;
+        if let Some(path) = &arguments.output {
+            write_receipt_file(path, &network, &receipt)?;
+        }
+        return TransferResult::from_receipt("verified", &receipt).print(arguments.json);
+    }
+    bail!(
+        "the state file has no payment of reference {reference}, but the log may. `morrow reconcile` updates the file"
+    )
 }

@@ -63,3 +63,23 @@ fn known_issue_first_block_of_a_slot_can_order_a_new_payment() {
         );
     });
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_foreign_write_lock_delays_no_job_after_a_million_changes() {
+    let fixture = Fixture::load(5);
+    let state_file = fixture.open_state_file().unwrap();
+    let writer = rusqlite::Connection::open(&fixture.path).unwrap();
+    writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let changes = state_file.query(|engine| {
+        pay_order(engine, &create_order("a", 1));
+        (0..1 << 20).try_for_each(|_| engine.apply_change(Change::EndOfLog(0)))
+    });
+    changes.await.unwrap();
+    let job = state_file.apply_change(Change::EndOfLog(0));
+    let result = tokio::time::timeout(Duration::from_secs(2), job).await;
+    assert!(
+        result.is_ok(),
+        "known issue: the job waits for the write lock"
+    );
+}

@@ -259,3 +259,33 @@ fn gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
     gateway.client.pay_until_acknowledged(1..=1);
     account.assert_paid(&network, [1]);
 }
+
+#[test]
+fn stored_receipt_is_found_by_its_reference_without_a_node() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.write_rows(&network, [2]));
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let expected = gateway.client.pay_until_acknowledged(1..=1).remove(0);
+    gateway.stop(Signal::TERM);
+    for index in 0..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    let format_command = |reference| {
+        account.format_command(
+            "receipt",
+            &format!("--reference {reference} --output {reference}.json"),
+        )
+    };
+    assert_eq!(
+        network.run_json(&format_command("r1"))[0]["status"],
+        "verified"
+    );
+    assert_eq!(
+        serde_json::from_slice::<Value>(&network.read_file("r1.json")).unwrap(),
+        expected
+    );
+    for (reference, message) in [("r2", "lacks its receipt"), ("r3", "but the log may")] {
+        crate::support::assert_failure(&network.run_client(&format_command(reference)), 1, message);
+    }
+}

@@ -56,7 +56,6 @@ fn second_state_file_pays_nothing_again() {
 
 #[test]
 fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
-    // Without a quorum, a file is sent only within ten delay bounds of the last block.
     let mut network =
         TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
     let account = Account::generate_before_slot_end(&network, "bank");
@@ -77,16 +76,15 @@ fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
             network.get_metric(index, "morrow_pending_transfers") >= 20.0
         });
     };
-    let mut clients = vec![spawn_client(&format!(
-        "{command} {}",
-        network.get_node_flag(0)
-    ))];
+    // A file waits for a current log, so only single payments are sent during the outage.
+    let spawn_singles = |flags: String| {
+        let singles = (1..=20).map(|amount| account.format_single(&format!("r{amount}"), amount));
+        Vec::from_iter(singles.map(|line| spawn_client(&format!("{line} {flags}"))))
+    };
+    let mut clients = spawn_singles(network.get_node_flag(0));
     wait_for_attempts(0);
     wait_for_time(slot_end_ms);
-    // A file waits for a current log, so only single payments are sent during the outage.
-    let flags = format!(" --state copy {}", network.get_node_flag(1));
-    let singles = (1..=20).map(|amount| account.format_single(&format!("r{amount}"), amount));
-    clients.extend(singles.map(|line| spawn_client(&(line + &flags))));
+    clients.extend(spawn_singles(network.get_node_flag(1) + " --state copy"));
     wait_for_attempts(1);
     clients.extend(
         ["", " --state copy --validator 1"].map(|flags| spawn_client(&(command.clone() + flags))),
