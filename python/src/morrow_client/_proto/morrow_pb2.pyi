@@ -1350,3 +1350,140 @@ class PendingPackage(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___PendingPackage: _TypeAlias = PendingPackage  # noqa: Y015
+
+@_typing.final
+class ListMemberRecordsRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    FIRST_MEMBER_FIELD_NUMBER: _builtins.int
+    KNOWN_DIGEST_FIELD_NUMBER: _builtins.int
+    first_member: _builtins.int
+    """The lowest member id to list."""
+    known_digest: _builtins.bytes
+    """The `digest` of an earlier response, or empty. If it is still current, no record is listed."""
+    def __init__(
+        self,
+        *,
+        first_member: _builtins.int = ...,
+        known_digest: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["first_member", b"first_member", "known_digest", b"known_digest"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListMemberRecordsRequest: _TypeAlias = ListMemberRecordsRequest  # noqa: Y015
+
+@_typing.final
+class ListMemberRecordsResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    RECORDS_FIELD_NUMBER: _builtins.int
+    NEXT_MEMBER_FIELD_NUMBER: _builtins.int
+    DIGEST_FIELD_NUMBER: _builtins.int
+    next_member: _builtins.int
+    """The `first_member` of the next page, unless this is the last one."""
+    digest: _builtins.bytes
+    """Covers the records of all pages. Validators that hold the same records have the same digest."""
+    @_builtins.property
+    def records(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
+        """Documents in their canonical encoding, in ascending order of member id. Verify each against the
+        admin keys of the current epoch. A validator can omit a record, or list an outdated one.
+        """
+
+    def __init__(
+        self,
+        *,
+        records: _abc.Iterable[_builtins.bytes] | None = ...,
+        next_member: _builtins.int | None = ...,
+        digest: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_next_member", b"_next_member", "next_member", b"next_member"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_next_member", b"_next_member", "digest", b"digest", "next_member", b"next_member", "records", b"records"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__next_member: _TypeAlias = _typing.Literal["next_member"]  # noqa: Y015
+    _WhichOneofArgType__next_member: _TypeAlias = _typing.Literal["_next_member", b"_next_member"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__next_member) -> _WhichOneofReturnType__next_member | None: ...
+
+Global___ListMemberRecordsResponse: _TypeAlias = ListMemberRecordsResponse  # noqa: Y015
+
+@_typing.final
+class PublishDocumentRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    DOCUMENT_FIELD_NUMBER: _builtins.int
+    document: _builtins.bytes
+    """In its canonical encoding."""
+    def __init__(
+        self,
+        *,
+        document: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["document", b"document"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PublishDocumentRequest: _TypeAlias = PublishDocumentRequest  # noqa: Y015
+
+@_typing.final
+class PublishDocumentResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___PublishDocumentResponse: _TypeAlias = PublishDocumentResponse  # noqa: Y015
+
+@_typing.final
+class FetchDocumentsRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    HELD_IDS_FIELD_NUMBER: _builtins.int
+    INCLUDES_CEREMONY_FIELD_NUMBER: _builtins.int
+    held_ids: _builtins.bytes
+    """A Borsh list of the 16-byte ids of the caller's documents."""
+    includes_ceremony: _builtins.bool
+    """Whether to return the messages of key ceremonies too."""
+    def __init__(
+        self,
+        *,
+        held_ids: _builtins.bytes = ...,
+        includes_ceremony: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["held_ids", b"held_ids", "includes_ceremony", b"includes_ceremony"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___FetchDocumentsRequest: _TypeAlias = FetchDocumentsRequest  # noqa: Y015
+
+@_typing.final
+class FetchDocumentsResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    DOCUMENTS_FIELD_NUMBER: _builtins.int
+    documents: _builtins.bytes
+    """A Borsh list of documents."""
+    def __init__(
+        self,
+        *,
+        documents: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["documents", b"documents"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___FetchDocumentsResponse: _TypeAlias = FetchDocumentsResponse  # noqa: Y015
