@@ -42,3 +42,17 @@ Validators do not repeat the check of the sender index that `submit` makes. Only
 ## Measurements
 
 All use `scripts/check-replacement` and a development build.
+Each is one run of 31 validators and the load generator on four cores, which other builds shared. One member is replaced, and 10 are skipped.
+
+| The 10 members | Load | Time | Documents at each validator | Slowest receipt |
+|---|---|---|---|---|
+| Paused | 1,000/s throughout | 501 s | 1.07 MB | 1.9 s of 558,000 |
+| Paused | 2,000/s for the first 200 s | 391 s | 1.09 MB | 2.97 s of 400,000 |
+| Resumed by a signal of unknown origin, and never approving | 2,000/s for the first 450 s | 629 s | 1.09 MB | 22 s of 900,000 |
+
+Every transfer was acknowledged. The last run had a median of 13 s. Four cores are probably too few for 31 running validators, but no run without a change confirms that.
+
+The guess that 200 s would cover a change was wrong, so the script now loads the network until the handover. In the first row, a validator's ceremony thread used 16 s of CPU time, replication 1 s and consensus 31 s.
+The ceremony has the lowest priority, so it mostly waited for a core. It finished in round 0, although it took five times that round's timeout, because timers exclude computing time.
+
+No run had 150 validators. The first ceremony's figures at that size are 30 MB and 33 s of CPU time for each member, and 446 s more to verify the shares of 49 skipped ones.
