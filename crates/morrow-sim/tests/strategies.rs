@@ -231,6 +231,16 @@ fn search_result_replays_and_does_not_depend_on_the_thread_count() {
 }
 
 #[test]
+fn first_minute_keeps_only_a_duration_that_ends_within_it() {
+    for (seconds, expected_seconds) in [(0, 63), (3, 63), (11, 11), (300, 63)] {
+        let mut scenario = generate("withhold-votes", 0, 4, 500);
+        scenario.duration_seconds = seconds;
+        scenario.limit_to_first_minute();
+        assert_eq!(scenario.duration_seconds, expected_seconds);
+    }
+}
+
+#[test]
 fn search_of_the_first_minute_pairs_leaders_with_floods_and_ranks_by_the_median_run() {
     let mut base = generate("withhold-votes", 0, 4, 500);
     base.limit_to_first_minute();

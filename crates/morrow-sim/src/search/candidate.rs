@@ -13,10 +13,14 @@ const WARMUP_BLOCK_COUNT: u64 = 3;
 
 impl Scenario {
     /// Lets the strategy start after a warm-up, and measures only the minute after that.
+    /// A `duration_seconds` that ends within that minute stays, because large networks are slow to simulate.
     pub fn limit_to_first_minute(&mut self) {
         self.load.warmup_ms = WARMUP_BLOCK_COUNT * self.protocol.block_interval_ms;
-        (self.views, self.duration_seconds) =
-            (WARMUP_BLOCK_COUNT, self.load.warmup_ms.div_ceil(1_000) + 60);
+        self.views = WARMUP_BLOCK_COUNT;
+        let warmup_seconds = self.load.warmup_ms.div_ceil(1_000);
+        if !(warmup_seconds + 1..warmup_seconds + 60).contains(&self.duration_seconds) {
+            self.duration_seconds = warmup_seconds + 60;
+        }
         (self.strategy, self.behavior) = (self.get_strategy(), None);
         if let Some(strategy) = &mut self.strategy {
             // The first view is due at once.
