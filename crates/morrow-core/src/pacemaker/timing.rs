@@ -51,8 +51,6 @@ pub struct Timing {
     pub round_trip_gain_percent: u32,
     /// The backoff grows once turns have failed for this many timeout units. 0 turns it off.
     pub backoff_threshold: DeltaPercent,
-    /// Experiment: a cut is this old, as if it had been broadcast before the election.
-    pub cut_delay: DeltaPercent,
 }
 
 impl Default for Timing {
@@ -74,7 +72,6 @@ impl Default for Timing {
             guard_final_timeout: DeltaPercent(300),
             round_trip_gain_percent: 100,
             backoff_threshold: DeltaPercent(2000),
-            cut_delay: DeltaPercent(0),
         }
     }
 }
