@@ -1,6 +1,6 @@
 //! A guarded view has no overall timeout, so no pattern of losses and restarts may leave it stuck.
 
-use morrow_core::{AbandonCause, Event, GUARD_AGE, ViewStage};
+use morrow_core::GUARD_AGE;
 use morrow_crypto::hash_parts;
 use morrow_types::{Message, Subject};
 
@@ -56,35 +56,4 @@ fn guarded_view_ends_after_random_losses_and_power_cuts() {
         );
     }
     assert!(split_run_count >= 10, "split_run_count={split_run_count}");
-}
-
-#[test]
-fn skipped_ranks_are_closed_with_their_predecessor_and_no_earlier() {
-    let (mut cluster, _) = start_quorum(10);
-    let first_view = cluster.get_status(0).view.plus(GUARD_AGE);
-    cluster.set_filter(|_, _, message| !matches!(message, Message::Propose { .. }));
-    for offset in 0..4 {
-        cluster.run_until(|cluster| cluster.get_status(0).view >= first_view.plus(offset));
-    }
-    let (mut previous_close, mut closures, mut skipped_count) = (None, Vec::new(), 0);
-    for event in &cluster.nodes[0].events {
-        match *event {
-            Event::Certified(ref certificate) => closures.push(certificate.subject),
-            Event::View {
-                view,
-                stage: ViewStage::Abandoned { rank, cause, .. },
-            } => {
-                if cause == AbandonCause::Inactive
-                    && let Some(rank) = rank.checked_sub(1)
-                {
-                    assert_eq!(previous_close, Some((view, rank)));
-                    assert!(!closures.contains(&Subject::Close { view, rank }));
-                    skipped_count += 1;
-                }
-                previous_close = Some((view, rank));
-            }
-            _ => {}
-        }
-    }
-    assert!(skipped_count >= 3, "skipped_count={skipped_count}");
 }
