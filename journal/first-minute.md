@@ -44,7 +44,11 @@ At full size under `withhold-votes` (one run of 5 s each), the p99 was 976. Flus
 | Skip leaders that withhold their votes | They would vote just after each quorum instead. |
 | Vote for a fetched proposal | A leader that one honest validator takes for inactive still keeps the notarization to itself. |
 | A guard that drops a stale candidate | It needs a proof that the rank was not confirmed. |
-| Proposing before the seed picks the leader | Not tried yet. It remains the only idea that removes the second half. |
+| Proposing before the seed picks the leader | [Its best case](proposals-before-election.md) does not win overall. |
+| The stored vote leaves with the finalize vote | It would save one round, about 110, for every transfer, and is the largest gain that I see. But a durability certificate could then exist while no honest disk has a finalization, on which the recovery of a generation relies. |
+| Start the timeout at 2f + 1 `Ready` | It saves perhaps 30 in the first turn of a series, and takes that slack from the slowest honest voter. |
+| Accept tips without echoes | Hostile reports to the leader alone would fail honest views. |
+| An adaptive flush lead | On 150 machines, 90% of the batches were proposable within 228 and 255 under two attacks, and the leader waits 260. |
 
 ## Searching
 
@@ -53,3 +57,35 @@ At full size under `withhold-votes` (one run of 5 s each), the p99 was 976. Flus
 
 A first search also scaled the cost of a byte by 150 / 16, and chose `release-backlog` with 3,894. That was an artifact: windows do not shrink with the network, and 150 validators had 1,318 at light load.
 So check a small network's winner at full size.
+
+### At 150 validators
+
+A minute at full load takes 19 minutes to simulate, so these runs are short. They rank attacks, and their p99 is nearly the maximum.
+
+The search had eight behaviors, 200 transfers/s and attacks of 6 s. I stopped it after its generation of pairs, before the confirmation. Separately, twelve pairs ran for 8 s at 20,000/s, on one seed.
+
+| Attack | The search, median of two seeds | Full load |
+|---|---|---|
+| `inflate-delays+repeat-shards` | 4,449 | 4,352 |
+| `split-vote-silent+hide-ancestors` | | 3,696 |
+| `stale-candidate+repeat-shards` | 3,026 | 3,430 |
+| `withhold-finalization+repeat-shards` | 3,102 | 3,293 |
+| `hide-blocks+flood-kinds` | | 2,619 |
+
+I did not trace the winner. Probably the shards push the slowest honest round trip past 2Δ, and the false claims make the estimate follow it, so that each silent turn lasts longer.
+
+## Further attempts that did not pay
+
+| Change | Measurement | Before | After |
+|---|---|---|---|
+| The commit "Close skipped ranks together with the rank before them" | `split-vote-silent`, 31 validators, mean p99 of 12 seeds | 1,887 | 1,878 |
+| | `deflate-delays` beside a sync of 3Δ, 16 validators, 12 seeds | 5,392 | 5,361 |
+| With it, a backoff from 12 units instead of 20 | The same | 5,361 | 5,286 |
+| From 4 units, which would lengthen hostile turns on a healthy network | The same | 5,361 | 4,993 |
+| The client copies a transfer to its own validator after 1.5 s | `hide-blocks` and a bank beyond its lane, 13 validators, mean p99 and maximum of 10 seeds | 2,605, 3,673 | 2,797, 3,650 |
+| After 0.6 s | The same | | 2,912, 3,707 |
+
+Deflation is not what makes the slow disk costly: `inflate-delays` has 5,713 and `withhold-votes` 2,732. Each silent turn costs a timeout that allows for that disk, and then its sync.
+At 18 validators, the smallest quorum lowered 5,009 to 1,255, because it does not need the slow one.
+
+The client's copies probably fail because a bank uses other validators only when its own lane is full.
