@@ -7,3 +7,33 @@ One machine with 32 cores cannot carry 150 validators at 20,000 transfers a seco
 1. Do measured timeouts end the listing of honest leaders, and what do they cost under the two worst attacks of 0.4.0?
 2. Do compact statements lower a validator's CPU time or its rounds? Where does that time go?
 3. Does credit carry 1,500-byte memos under attack, and 300,000 transfers a second without `busy` answers?
+
+## First run
+
+Commit 38414a45 ran `flow-control.toml` once, on 150 virtual machines with 4 cores and 1 Gbit/s, in sites 30, 60 and 80 ms apart. Processors differ by up to a factor of two.
+The figures of 0.4.0 are single runs on other machines. No history contradicted the log. Times are in ms.
+
+| Condition | Seconds | p50 | p99 | p99.9 | p99 of 0.4.0 | Median cores |
+|---|---|---|---|---|---|---|
+| No faults | 15 | 658 | 1,333 | 1,408 | | 0.37 |
+| 200 ms blocks | 12 | 452 | 598 | 720 | 772 | 0.48 |
+| `hide-blocks+flood-kinds` | 45 | 926 | 1,997 | 2,291 | 3,450 | 0.39 |
+| `censor-stall+saturate-lanes+flood-votes+flood-statements` | 45 | 1,100 | 3,831 | 7,010 | 2,570 | 0.76 |
+| 1,500-byte memos, `censor-deadline+repeat-shards`; failed, with 5 of 460,000 unfinished after 6 s | 20 | 2,201 | 5,627 | 6,993 | 6,488, and 25,103 refused | 0.78 |
+| 300,000/s, budget 150 MB/s | 12 | 1,480 | 2,550 | 3,177 | 1,422 with 115 MB/s | 1.74 |
+
+- Compact statements saved no CPU time. In one profile under attack, the tunnel and its kernel workers took 15% of the machine, and the validator 8%.
+- The 3,831 has two causes. Five hostile turns and a guarded view stopped receipts for over 2 s. And at the attack's start, the busiest bank's excess waited 1.8 s and then 3.3 s at two hostile validators.
+- At 300,000/s, clients resent 1.4 million times and got 535,000 `busy` answers.
+
+### A client rule that did not help
+
+The guess was that late receipts after a stall keep a client from leaving a validator that delivers nothing, because `evaluate_attempt` needs most receipts to be on time.
+Dropping that condition for such validators changed nothing in 12 seeds with 16 validators. With 31 validators, 150 ms of jitter and a bank above its lane's rate, the p99 was 2.9 to 4.9 s in eight seeds.
+The rule left five unchanged, gained 0.7 s in one, and in another raised the p50 from 1,392 to 1,750. It was removed.
+A censored transfer costs at least two latencies unless it has a copy from the start, which is untried.
+
+## Questions for the second run
+
+1. What do the search's three worst attacks cost on machines?
+2. Did the code, the larger budget or the machines make 300,000/s slower? Both versions must run on the same machines, with one budget.

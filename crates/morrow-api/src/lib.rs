@@ -34,7 +34,8 @@ pub use codec::BoundedMessage;
 pub use convert::{DecodeError, FULL_MESSAGE_BYTES, encode_results};
 pub use credit::CreditDivider;
 pub use nodes::{
-    ClientCredentials, NODES_FILE_NAME, NODES_FORMAT_VERSION, Node, NodeList, NodeListError,
+    ClientCredentials, ClientIdentity, NODES_FILE_NAME, NODES_FORMAT_VERSION, Node, NodeList,
+    NodeListError, RecordAccess,
 };
 
 /// The generated messages, client and server of `proto/morrow/v1/morrow.proto`.

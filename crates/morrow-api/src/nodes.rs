@@ -19,6 +19,28 @@ pub struct NodeList {
     pub format_version: u32,
     /// At most one entry per validator.
     pub nodes: Vec<Node>,
+    /// If present, the members' records replace and extend all entries but the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member_records: Option<RecordAccess>,
+}
+
+/// How a client connects to the addresses in member records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecordAccess {
+    /// `None` on a network that runs on one machine without TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<ClientIdentity>,
+}
+
+/// The PEM files of a client certificate that the bank's own record lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientIdentity {
+    /// The client's certificate.
+    pub certificate: PathBuf,
+    /// The client's private key.
+    pub private_key: PathBuf,
 }
 
 /// One validator's API.
@@ -73,6 +95,7 @@ impl NodeList {
         Self {
             format_version: NODES_FORMAT_VERSION,
             nodes,
+            member_records: None,
         }
     }
 
@@ -90,6 +113,10 @@ impl NodeList {
             ] {
                 *file = directory.join(&file);
             }
+        }
+        if let Some(RecordAccess { tls: Some(tls) }) = &mut list.member_records {
+            tls.certificate = directory.join(&tls.certificate);
+            tls.private_key = directory.join(&tls.private_key);
         }
         Ok(list)
     }

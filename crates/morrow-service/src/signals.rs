@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 /// Returns a future for SIGINT or SIGTERM. Neither kills the process from this call on.
 pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
@@ -69,10 +69,22 @@ impl ReloadSignal {
 
     /// Runs `reload` on a thread of its own after each SIGHUP, and logs its result. It must change
     /// nothing if it fails.
-    pub async fn handle_reloads(mut self, reload: impl Fn() -> Result<()> + Send + Sync + 'static) {
+    pub async fn handle_reloads(self, reload: impl Fn() -> Result<()> + Send + Sync + 'static) {
+        self.handle_requests(Arc::default(), reload).await;
+    }
+
+    /// Like [`Self::handle_reloads`], and also after each notification of `requests`.
+    pub async fn handle_requests(
+        mut self,
+        requests: Arc<Notify>,
+        reload: impl Fn() -> Result<()> + Send + Sync + 'static,
+    ) {
         let reload = Arc::new(reload);
-        while self.0.recv().await.is_some() {
-            tracing::info!("received SIGHUP");
+        loop {
+            tokio::select! {
+                Some(()) = self.0.recv() => tracing::info!("received SIGHUP"),
+                () = requests.notified() => {}
+            }
             let reload = reload.clone();
             let ((sender, result), runtime) = (oneshot::channel(), Handle::current());
             // Dropping a runtime waits for its blocking pool, so there a read that hangs would keep

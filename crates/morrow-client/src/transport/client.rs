@@ -88,14 +88,39 @@ impl Client {
         config: ClientConfig,
     ) -> Result<Self, ClientError> {
         nodes.validate()?;
-        let mut connectors = BTreeMap::new();
-        for node in &nodes.nodes {
-            if node.index.as_usize() >= MAX_MEMBER_IDS {
-                return Err(ClientError::UnknownValidator(node.index));
-            }
-            connectors.insert(node.index, Connector::from_node(node)?);
+        let connectors = nodes.nodes.iter().map(Connector::from_node);
+        Self::from_members(
+            network,
+            verifier,
+            connectors.collect::<Result<_, _>>()?,
+            config,
+        )
+    }
+
+    /// Like [`Self::new`], for the connectors of a [`super::NodeDiscovery`]. It ignores a connector
+    /// that names no member.
+    pub fn from_members(
+        network: Network,
+        verifier: Arc<LogVerifier>,
+        connectors: Vec<Connector>,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
+        let add_index = |it: Connector| Some((ValidatorIndex(it.listed_member?.0), it));
+        let connectors = Vec::from_iter(connectors.into_iter().filter_map(add_index));
+        let first_index = connectors.first().ok_or(NodeListError::Empty)?.0;
+        if let Some((index, _)) = connectors
+            .iter()
+            .find(|it| it.0.as_usize() >= MAX_MEMBER_IDS)
+        {
+            return Err(ClientError::UnknownValidator(*index));
         }
-        Self::create(network, verifier, connectors, nodes.nodes[0].index, config)
+        Self::create(
+            network,
+            verifier,
+            BTreeMap::from_iter(connectors),
+            first_index,
+            config,
+        )
     }
 
     /// Like [`Self::new`], for nodes whose member ids are not known. Wherever the client takes or

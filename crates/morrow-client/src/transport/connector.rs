@@ -1,49 +1,36 @@
 //! Opens gRPC channels to one validator.
 
-use std::net::IpAddr;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, Node, proto};
-use morrow_types::{MemberId, read_pem_text};
+use morrow_types::{ApiEndpoint, MemberId};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio_util::io::InspectWriter;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Uri};
+use tonic::transport::{Channel, Endpoint, Uri};
 use tower::util::BoxCloneService;
 use tower::{BoxError, ServiceExt};
 
+use super::endpoint::{CONNECT_TIMEOUT, RecordSource, create_endpoint, load_tls_config};
 use super::hedge::run_hedged;
 use super::resolver::Resolver;
 use super::server_user::check_server_user;
-use super::{CALL_TIMEOUT, ClientError, FilteredChannel, await_response, describe_error};
+use super::{ClientError, FilteredChannel, await_response};
 
-/// For TCP, and again for the TLS handshake. tonic keeps a socket until these end, even after the
-/// call and its channel were dropped.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection that is silent for this long is pinged, and closed if it stays silent as long again.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
-/// A piece of a block fits one HTTP/2 frame.
-const MAX_FRAME_BYTES: u32 = 128 * 1024;
-/// Above the bandwidth-delay product of 1 Gbit/s and 80 ms. It also bounds unread data.
-const FLOW_CONTROL_WINDOW_BYTES: u32 = 16 * 1024 * 1024;
 /// What the kernel queues for a submit stream, besides the data that is in flight.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 16 * 1024;
-/// Any access by other users, and more than reading by the group. Kubernetes mounts keys as 0440.
-const FORBIDDEN_KEY_MODE: u32 = 0o037;
 
 /// The address of one validator's API, with its credentials loaded.
 #[derive(Clone, Debug)]
 pub struct Connector {
     url: String,
-    endpoint: Endpoint,
+    address: Address,
     resolver: Resolver,
     /// Held during a request for a configuration, so that false epochs cost one connection.
     pub(super) fetch_lock: Arc<Mutex<()>>,
@@ -51,50 +38,40 @@ pub struct Connector {
     pub(super) listed_member: Option<MemberId>,
 }
 
+#[derive(Clone, Debug)]
+enum Address {
+    Fixed(Arc<Endpoint>),
+    Published(RecordSource),
+}
+
 impl Connector {
     /// Checks `url` and reads the credentials, which an `https` URL needs and `http` refuses.
     /// `http` is for loopback only.
     pub fn new(url: &str, credentials: Option<&ClientCredentials>) -> Result<Self, ClientError> {
-        let refuse = |reason: &str| ClientError::InvalidUrl {
-            url: url.to_owned(),
-            reason: reason.to_owned(),
-        };
-        let endpoint = Endpoint::from_shared(url.trim().to_owned())
-            .map_err(|error| refuse(&describe_error(&error)))?
-            // With a custom connector, this covers the name resolution too.
-            .connect_timeout(CALL_TIMEOUT)
-            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_INTERVAL)
-            .keep_alive_while_idle(true)
-            .max_frame_size(MAX_FRAME_BYTES)
-            .initial_stream_window_size(FLOW_CONTROL_WINDOW_BYTES)
-            .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES);
-        if has_invalid_port(endpoint.uri()) {
-            return Err(refuse("the port is not a number from 0 to 65535"));
-        }
-        let endpoint = match (endpoint.uri().scheme_str(), credentials) {
-            (Some("http"), None) if endpoint.uri().host().is_some_and(is_loopback) => endpoint,
-            // A validator would refuse it only after the transfers had left in the clear.
-            (Some("http"), None) => return Err(refuse("a host other than loopback needs https")),
-            (Some("https"), Some(credentials)) => endpoint
-                .tls_config(load_tls_config(credentials)?)
-                .map_err(|error| {
-                    refuse(&format!(
-                        "invalid TLS credentials: {}",
-                        describe_error(&error)
-                    ))
-                })?,
-            (Some("http"), Some(_)) => return Err(refuse("TLS credentials need an https URL")),
-            (Some("https"), None) => return Err(refuse("https needs TLS credentials")),
-            _ => return Err(refuse("expected http://HOST:PORT or https://HOST:PORT")),
-        };
-        Ok(Self {
-            url: url.to_owned(),
-            endpoint,
+        let endpoint = create_endpoint(url, credentials.map(|it| move || load_tls_config(it)))?;
+        Ok(Self::from_address(
+            url.to_owned(),
+            Address::Fixed(endpoint.into()),
+            None,
+        ))
+    }
+
+    pub(super) fn from_record(member: MemberId, source: RecordSource) -> Self {
+        Self::from_address(
+            source.get_api().url,
+            Address::Published(source),
+            Some(member),
+        )
+    }
+
+    fn from_address(url: String, address: Address, listed_member: Option<MemberId>) -> Self {
+        Self {
+            url,
+            address,
             resolver: Resolver::default(),
             fetch_lock: Arc::default(),
-            listed_member: None,
-        })
+            listed_member,
+        }
     }
 
     /// Like [`Self::new`], for an entry of a node list.
@@ -105,7 +82,20 @@ impl Connector {
         })
     }
 
-    /// Returns the URL.
+    /// Returns the member that a node list or a record names for this address.
+    pub fn get_member(&self) -> Option<MemberId> {
+        self.listed_member
+    }
+
+    /// Returns the address in the member's latest record, unless the address is a listed one.
+    pub fn get_published_api(&self) -> Option<ApiEndpoint> {
+        match &self.address {
+            Address::Fixed(_) => None,
+            Address::Published(source) => Some(source.get_api()),
+        }
+    }
+
+    /// Returns the URL at the time of the connector's creation.
     pub fn get_url(&self) -> &str {
         &self.url
     }
@@ -137,12 +127,31 @@ impl Connector {
                 Ok::<_, BoxError>(TokioIo::new(InspectWriter::new(socket, handle_write)))
             }
         };
-        let channel = (self.endpoint).connect_with_connector_lazy(tower::service_fn(connect));
-        ValidatorClient::new(FilteredChannel(channel)).max_decoding_message_size(MAX_RESPONSE_BYTES)
+        let channel =
+            self.connect_lazily(|it| it.connect_with_connector_lazy(tower::service_fn(connect)));
+        ValidatorClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
     pub(super) fn create_channel(&self) -> FilteredChannel {
-        FilteredChannel((self.endpoint).connect_with_connector_lazy(self.create_tcp_connector()))
+        self.connect_lazily(|it| it.connect_with_connector_lazy(self.create_tcp_connector()))
+    }
+
+    /// An unusable record gives a channel whose calls fail with the reason, and that opens no socket.
+    fn connect_lazily(&self, connect: impl FnOnce(&Endpoint) -> Channel) -> FilteredChannel {
+        let endpoint = match &self.address {
+            Address::Fixed(endpoint) => Ok(endpoint.clone()),
+            Address::Published(source) => source.create_endpoint().map(Arc::new),
+        };
+        FilteredChannel(match endpoint {
+            Ok(endpoint) => connect(&endpoint),
+            Err(error) => {
+                let reason = error.to_string();
+                let refuse =
+                    move |_| ready(Err::<TokioIo<TcpStream>, BoxError>(reason.clone().into()));
+                Endpoint::from_static("http://invalid")
+                    .connect_with_connector_lazy(tower::service_fn(refuse))
+            }
+        })
     }
 
     fn create_tcp_connector(&self) -> BoxCloneService<Uri, TokioIo<TcpStream>, BoxError> {
@@ -157,7 +166,7 @@ impl Connector {
 
     pub(super) fn create_error(&self, reason: impl ToString) -> ClientError {
         ClientError::Request {
-            url: self.url.clone(),
+            url: (self.get_published_api()).map_or_else(|| self.url.clone(), |api| api.url),
             reason: reason.to_string(),
         }
     }
@@ -191,55 +200,4 @@ pub async fn get_first_status(
         tracing::warn!("{first_url} gave no status; this is the status of {url}");
     }
     Ok(status)
-}
-
-/// `Uri` reports such a port as absent, which would select the scheme's default port.
-fn has_invalid_port(uri: &Uri) -> bool {
-    (uri.authority()).is_some_and(|it| it.port().is_none() && !it.as_str().ends_with(it.host()))
-}
-
-fn is_loopback(host: &str) -> bool {
-    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-    host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|address| address.is_loopback())
-}
-
-fn load_tls_config(credentials: &ClientCredentials) -> Result<ClientTlsConfig, ClientError> {
-    let authority = read_pem_file(&credentials.ca_certificate, "CERTIFICATE")?;
-    let identity = Identity::from_pem(
-        read_pem_file(&credentials.certificate, "CERTIFICATE")?,
-        read_pem_file(&credentials.private_key, "PRIVATE KEY")?,
-    );
-    check_key_mode(&credentials.private_key)?;
-    let config = ClientTlsConfig::new()
-        .ca_certificate(Certificate::from_pem(authority))
-        .identity(identity)
-        .timeout(CONNECT_TIMEOUT);
-    Ok(match &credentials.server_name {
-        Some(name) => config.domain_name(name),
-        None => config,
-    })
-}
-
-fn check_key_mode(path: &Path) -> Result<(), ClientError> {
-    match path
-        .metadata()
-        .map(|metadata| metadata.permissions().mode())
-    {
-        Ok(mode) if mode & FORBIDDEN_KEY_MODE != 0 => Err(ClientError::ExposedPrivateKey {
-            path: path.to_owned(),
-            mode: mode & 0o777,
-        }),
-        // Reading the file reports any other failure.
-        _ => Ok(()),
-    }
-}
-
-/// tonic accepts an authority file without a certificate, and then blames every validator.
-fn read_pem_file(path: &Path, label: &'static str) -> Result<String, ClientError> {
-    let text = read_pem_text(path)?;
-    if !text.contains(&format!("{label}-----")) {
-        let path = path.to_owned();
-        return Err(ClientError::MissingPemSection { path, label });
-    }
-    Ok(text)
 }

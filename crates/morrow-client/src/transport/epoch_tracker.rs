@@ -287,7 +287,8 @@ impl EpochTracker {
         self.lock_trust().has_reached(epoch)
     }
 
-    async fn fetch_configuration(
+    /// Verifies the configuration of `epoch`, unless a later one is known.
+    pub async fn fetch_configuration(
         &self,
         connector: &Connector,
         epoch: u64,

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_api::{ClientCredentials, NODES_FILE_NAME, Node, NodeList, OBSERVER_INDEX, proto};
 use morrow_client::{
-    Client, ClientConfig, Connector, NodeSurvey, claims_membership, get_first_status,
+    Client, ClientConfig, Connector, NodeDiscovery, NodeSurvey, claims_membership, get_first_status,
 };
 use morrow_node::GENESIS_FILE_NAME;
 use morrow_types::{Genesis, KeyOrigin, LogVerifier, Network, ValidatorIndex};
@@ -65,6 +65,9 @@ pub struct ConnectionArguments {
     /// The network's genesis file [default: DIR/genesis.json]
     #[arg(long, value_name = "FILE", required_unless_present = "directory")]
     genesis: Option<PathBuf>,
+    /// Outlives a reload, so that the members stay known while every listed node is down.
+    #[arg(skip)]
+    discovery: OnceLock<Arc<NodeDiscovery>>,
 }
 
 /// The context of the error that follows valid files if every `--node` has failed.
@@ -241,16 +244,32 @@ impl ConnectionArguments {
         self.nodes.get_status(&self.genesis).await
     }
 
+    pub fn get_discovery(&self) -> Result<Arc<NodeDiscovery>> {
+        if let Some(discovery) = self.discovery.get() {
+            return Ok(discovery.clone());
+        }
+        let (network, verifier) = self.load_network()?;
+        Ok((self
+            .discovery
+            .get_or_init(|| NodeDiscovery::new(network, verifier)))
+        .clone())
+    }
+
+    /// Like [`NodeArguments::get_connectors`], with the member records if the list asks for them.
+    pub async fn discover_connectors(&self) -> Result<Vec<Connector>> {
+        let list = self.nodes.list_nodes()?;
+        if list.member_records.is_none() {
+            return self.nodes.get_connectors();
+        }
+        Ok(self.get_discovery()?.create_connectors(&list).await?)
+    }
+
     /// Builds a client whose preferred validator is the one that the flags name first.
     pub async fn connect(&self, mut config: ClientConfig) -> Result<Client> {
         let (network, verifier) = configure_client(self.load_genesis()?, &mut config);
         let Some(first_url) = self.nodes.node.first() else {
-            return Ok(Client::new(
-                network,
-                verifier,
-                &self.nodes.read_node_list()?,
-                config,
-            )?);
+            let connectors = self.discover_connectors().await?;
+            return Ok(Client::from_members(network, verifier, connectors, config)?);
         };
         let connectors = self.nodes.check_nodes(&network).await?;
         // Trust must not pass to another node when the first is an observer.

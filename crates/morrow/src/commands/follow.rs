@@ -62,13 +62,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         to_height: arguments.to_height.map(Height),
         unavailable_timeout: Duration::from_secs(arguments.timeout.into()),
     };
-    let connectors = arguments.connection.nodes.get_connectors()?;
     let (network, verifier) = arguments.connection.load_network()?;
-    let mut follower = Follower::new(network, verifier, connectors, config);
     let print_block = create_block_printer(arguments.json, HashSet::from_iter(arguments.accounts));
     // Receiving, verifying and printing each get a thread. In a spawned task, verifying would
     // share a worker with the connection that wakes it.
     run_async(1, async {
+        let connectors = arguments.connection.discover_connectors().await?;
+        let mut follower = Follower::new(network, verifier, connectors, config);
         let (sender, mut blocks) = mpsc::channel(1);
         let printer = tokio::task::spawn_blocking(move || {
             std::iter::from_fn(|| blocks.blocking_recv()).try_for_each(|block| print_block(&block))

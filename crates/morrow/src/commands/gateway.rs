@@ -128,6 +128,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     };
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
 
+    let member_changes = arguments.connection.get_discovery()?.get_member_changes();
     let load_settings = move |previous_client: Client, node_error: &mut Option<anyhow::Error>| {
         Handle::current().block_on(apply_cutover(&arguments.account.read_key()?, &state_file))?;
         let credentials = arguments.load_credentials()?;
@@ -156,7 +157,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
         ))
     };
     let reloaded = server.clone();
-    tokio::spawn(reload_signal.handle_reloads(move || {
+    tokio::spawn(reload_signal.handle_requests(member_changes, move || {
         let mut node_error = None;
         reloaded.apply_reload(load_settings(reloaded.get_client(), &mut node_error))?;
         if let Some(error) = node_error {

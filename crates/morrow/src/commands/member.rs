@@ -22,6 +22,7 @@ pub struct Arguments {
 enum Command {
     Publish(Box<PublishArguments>),
     List(Box<ListArguments>),
+    Export(Box<super::member_export::Arguments>),
 }
 
 /// Sign this member's record with its admin key, and give it to every validator
@@ -66,6 +67,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Publish(arguments) => run_publish(*arguments),
         Command::List(arguments) => run_list(&arguments),
+        Command::Export(arguments) => super::member_export::run(&arguments),
     }
 }
 

@@ -18,6 +18,7 @@ pub mod genesis;
 pub mod init;
 pub mod keygen;
 pub mod member;
+mod member_export;
 pub mod observe;
 pub mod receipt;
 pub mod reconcile;

@@ -58,15 +58,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     )
     .map_err(|error| UsageError(format!("{error:#}")))?;
     let (network, verifier) = arguments.connection.load_network()?;
-    let sink = Sink {
-        network,
-        verifier,
-        connectors: arguments.connection.nodes.get_connectors()?,
-        database,
-        to_height: arguments.to_height.map(Height),
-        unavailable_timeout: Duration::from_secs(arguments.timeout.into()),
-    };
     run_async(2, async {
+        let sink = Sink {
+            network,
+            verifier,
+            connectors: arguments.connection.discover_connectors().await?,
+            database,
+            to_height: arguments.to_height.map(Height),
+            unavailable_timeout: Duration::from_secs(arguments.timeout.into()),
+        };
         let stop_signal = morrow_service::signals::listen_for_stop_signal()?;
         tokio::select! {
             result = sink.run() => result,

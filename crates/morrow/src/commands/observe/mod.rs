@@ -57,17 +57,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
     super::follow::check_height_range(arguments.from_height, arguments.to_height)?;
     let api_config = arguments.access.create_config()?;
     let (genesis, verifier) = arguments.connection.load_genesis()?;
-    let (network, sources) = (
-        genesis.to_network(),
-        arguments.connection.nodes.get_connectors()?,
-    );
+    let network = genesis.to_network();
+    let member_changes = arguments.connection.get_discovery()?.get_member_changes();
     crate::allocator::shorten_purge_delay();
     let options = (arguments.history).create_options(arguments.fill_validator.map(ValidatorIndex));
     let arguments = Arc::new(arguments);
     let observe = async {
         let reload_signal = ReloadSignal::install_handler()?;
-        let open = async { Replica::open(&arguments.data_directory, &genesis, &options) };
-        let ((replica, mut failures), mut stop_signal) =
+        let open = async {
+            let sources = arguments.connection.discover_connectors().await?;
+            Ok((
+                sources,
+                Replica::open(&arguments.data_directory, &genesis, &options)?,
+            ))
+        };
+        let ((sources, (replica, mut failures)), mut stop_signal) =
             run_interruptible_start(arguments.to_height.is_some().into(), open).await?;
         if let Some(address) = arguments.access.http_listen {
             replica.serve_http(address)?;
@@ -88,7 +92,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let (observer, arguments) = (observer.clone(), arguments.clone());
             move || reload_files(&observer, api.as_ref(), &arguments)
         };
-        tokio::spawn(reload_signal.handle_reloads(reload));
+        tokio::spawn(reload_signal.handle_requests(member_changes, reload));
         tokio::select! {
             result = store_blocks(&observer, &arguments) => return result,
             Some(error) = failures.recv() => return Err(error),
@@ -133,7 +137,8 @@ fn reload_files(
     api: Option<&ReplicaApi>,
     arguments: &Arguments,
 ) -> Result<()> {
-    let sources = arguments.connection.nodes.get_connectors()?;
+    let sources =
+        tokio::runtime::Handle::current().block_on(arguments.connection.discover_connectors())?;
     api.map_or(Ok(()), ReplicaApi::reload_certificates)?;
     observer.replace_sources(sources);
     Ok(())

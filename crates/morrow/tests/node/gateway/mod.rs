@@ -9,6 +9,7 @@ mod faults;
 mod files;
 mod incoming;
 mod keys;
+mod member_records;
 mod node_lists;
 pub mod property;
 mod readiness;

@@ -162,3 +162,43 @@ fn invalid_record_is_refused_with_its_cause() {
         VALIDATOR_COUNT
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connector_trusts_only_the_authority_in_the_latest_record() {
+    let mut tls = TlsNetwork::initialize();
+    tls.network.start_validators(0..VALIDATOR_COUNT);
+    let (network, directory) = (&tls.network, tls.network.directory.path());
+    let mut list = morrow_api::NodeList::read_file(&directory.join("nodes.json")).unwrap();
+    let credentials = list.nodes.remove(0).tls.unwrap();
+    let identity = morrow_api::ClientIdentity {
+        certificate: credentials.certificate,
+        private_key: credentials.private_key,
+    };
+    list.member_records = Some(morrow_api::RecordAccess {
+        tls: Some(identity),
+    });
+    // This authority issued the certificate that `TlsNetwork` has replaced.
+    let flags = format!(
+        "--address {} --api-url https://{} --ca-certificate {}",
+        network.get_address(0, 0),
+        network.get_address(0, 1),
+        credentials.ca_certificate.display()
+    );
+    network.read_output(&format_publish_command(0, &flags));
+
+    let (genesis, verifier) = morrow_types::Genesis::load(&directory.join("genesis.json")).unwrap();
+    let discovery = morrow_client::NodeDiscovery::new(genesis.to_network(), verifier.into());
+    if discovery.create_connectors(&list).await.unwrap().len() < VALIDATOR_COUNT {
+        let changes = discovery.get_member_changes();
+        tokio::time::timeout(TIMEOUT, changes.notified())
+            .await
+            .unwrap();
+    }
+    let connector = discovery.create_connectors(&list).await.unwrap().remove(1);
+    let error = connector.get_status().await.unwrap_err().to_string();
+    assert!(error.contains("certificate"), "{error}");
+
+    network.write_file("authority.pem", tls.authority.pem());
+    network.read_output(&format_publish_command(0, "--ca-certificate authority.pem"));
+    wait_until_admitted(&connector).await;
+}

@@ -1,0 +1,218 @@
+//! Keeps a node list current from the members' signed records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+
+use futures::future::join_all;
+use morrow_api::NodeList;
+use morrow_api::proto::{self, membership_client::MembershipClient};
+use morrow_crypto::PublicKey;
+use morrow_types::{
+    ApiEndpoint, Configuration, Document, LogVerifier, MemberId, MemberRecord, Network, Revision,
+};
+use tokio::sync::{Notify, OnceCell, watch};
+use tokio::time::{sleep, timeout};
+
+use super::endpoint::{RecordSource, load_identity};
+use super::epoch_tracker::EpochTracker;
+use super::headers::HeaderSource;
+use super::hedge::run_hedged;
+use super::{CALL_TIMEOUT, ClientError, Connector, await_response};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The members and their addresses, as far as a node has proven them.
+///
+/// A connector follows its member's record by itself, so a member that moves all the time disturbs
+/// no other connection. Only a change of the set of members needs new connectors.
+pub struct NodeDiscovery {
+    epochs: EpochTracker,
+    state: Mutex<State>,
+    has_started: OnceCell<()>,
+    member_changes: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By admin key.
+    revisions: BTreeMap<PublicKey, Revision>,
+    endpoints: BTreeMap<MemberId, watch::Sender<ApiEndpoint>>,
+    /// The epoch in which each source's records were read, and their digest.
+    digests: BTreeMap<Option<MemberId>, (u64, Vec<u8>)>,
+    sources: Vec<Connector>,
+}
+
+impl NodeDiscovery {
+    /// `verifier` must hold the group key of `network`.
+    pub fn new(network: Network, verifier: Arc<LogVerifier>) -> Arc<Self> {
+        let headers = HeaderSource {
+            network,
+            verifier,
+            connectors: Vec::new(),
+        };
+        Arc::new(Self {
+            epochs: EpochTracker::new(headers, Vec::new()),
+            state: Mutex::default(),
+            has_started: OnceCell::new(),
+            member_changes: Arc::default(),
+        })
+    }
+
+    /// Returns the first node of `list` as it is, and every other current member that is listed or
+    /// has a record. The first call reads the records from any node that answers, and starts to poll.
+    /// A list without `member_records` is returned as it is, and no node is called.
+    pub async fn create_connectors(
+        self: &Arc<Self>,
+        list: &NodeList,
+    ) -> Result<Vec<Connector>, ClientError> {
+        list.validate()?;
+        let listed = list.nodes.iter().map(Connector::from_node);
+        let listed = listed.collect::<Result<Vec<_>, _>>()?;
+        let Some(access) = &list.member_records else {
+            return Ok(listed);
+        };
+        let identity = (access.tls.as_ref())
+            .map(|tls| load_identity(&tls.certificate, &tls.private_key))
+            .transpose()?;
+        (self.has_started.get_or_init(|| self.start_polling(&listed))).await;
+
+        let mut state = self.lock_state();
+        let mut members =
+            BTreeMap::from_iter(listed.iter().map(|it| (it.listed_member, it.clone())));
+        for (member, endpoint) in &state.endpoints {
+            let source = RecordSource::new(endpoint.subscribe(), identity.clone());
+            members.insert(Some(*member), Connector::from_record(*member, source));
+        }
+        members.remove(&listed[0].listed_member);
+        members.retain(|member, _| !self.has_departed(*member));
+        state.sources =
+            Vec::from_iter([listed[0].clone()].into_iter().chain(members.into_values()));
+        Ok(state.sources.clone())
+    }
+
+    /// Notifies one waiter whenever [`Self::create_connectors`] may return other members.
+    pub fn get_member_changes(&self) -> Arc<Notify> {
+        self.member_changes.clone()
+    }
+
+    /// Returns whether any node has listed its member records.
+    pub fn has_records(&self) -> bool {
+        !self.lock_state().digests.is_empty()
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn has_departed(&self, member: Option<MemberId>) -> bool {
+        (self.epochs.get_latest().zip(member))
+            .is_some_and(|(latest, member)| latest.change.has_departed(member))
+    }
+
+    /// Returns the numbers of departed members and of members with an address. Neither ever falls.
+    fn count_changes(&self) -> (usize, usize) {
+        let departed_count = self.epochs.get_latest().map_or(0, |latest| {
+            latest.change.next_member_id.as_usize() - latest.change.members.len()
+        });
+        (departed_count, self.lock_state().endpoints.len())
+    }
+
+    async fn start_polling(self: &Arc<Self>, listed: &[Connector]) {
+        let calls = (listed.iter()).map(|source| self.clone().query_source(source.clone()));
+        let mut reason = String::new();
+        let result = run_hedged(calls.collect(), |_, error| reason = error.to_string()).await;
+        if result.is_none() {
+            tracing::warn!(reason, "no listed node gives the member records");
+        }
+        tokio::spawn(Self::poll_sources(Arc::downgrade(self)));
+    }
+
+    /// Asks the first node and one other in turn, because any one can withhold a record.
+    async fn poll_sources(discovery: Weak<Self>) {
+        for turn in usize::from(rand::random::<u16>()).. {
+            sleep(POLL_INTERVAL).await;
+            let Some(discovery) = discovery.upgrade() else {
+                return;
+            };
+            let counts = discovery.count_changes();
+            let sources = {
+                let state = discovery.lock_state();
+                let indexes = BTreeSet::from([0, turn % state.sources.len().max(1)]);
+                let sources = indexes.iter().filter_map(|it| state.sources.get(*it));
+                Vec::from_iter(sources.cloned())
+            };
+            let calls = (sources.into_iter()).map(|it| discovery.clone().query_source(it));
+            for error in join_all(calls).await.into_iter().filter_map(Result::err) {
+                tracing::debug!(%error, "a node gives no member records");
+            }
+            if discovery.count_changes() != counts {
+                tracing::info!("the members of the node list have changed");
+                discovery.member_changes.notify_one();
+            }
+        }
+    }
+
+    async fn query_source(self: Arc<Self>, source: Connector) -> Result<(), ClientError> {
+        (timeout(CALL_TIMEOUT, self.fetch_records(&source)).await)
+            .map_err(|error| source.create_error(error))?
+    }
+
+    async fn fetch_records(&self, source: &Connector) -> Result<(), ClientError> {
+        let configuration = self.fetch_configuration(source).await?;
+        let change = &configuration.change;
+        let known_digest = (self.lock_state().digests.get(&source.listed_member))
+            .filter(|(epoch, _)| *epoch == change.epoch)
+            .map_or(Vec::new(), |(_, digest)| digest.clone());
+        let mut client = MembershipClient::new(source.create_channel());
+        let (mut next_member, mut first_digest) = (Some(0), None);
+        while let Some(first_member) = next_member {
+            let call = client.list_member_records(proto::ListMemberRecordsRequest {
+                first_member,
+                known_digest: known_digest.clone().into(),
+            });
+            let page = (await_response(call).await).map_err(|it| source.create_error(it))?;
+            for bytes in &page.records {
+                // A source in another epoch has records that this configuration refuses.
+                if let Ok(document) = borsh::from_slice::<Document>(bytes)
+                    && let Ok((member, record)) = MemberRecord::from_document(&document, change)
+                    && !self.epochs.has_reached(change.epoch + 1)
+                {
+                    self.lock_state().add_record(member, &document, record);
+                }
+            }
+            first_digest.get_or_insert(page.digest.to_vec());
+            next_member = (page.next_member)
+                .filter(|next| (first_member + 1..change.next_member_id.0.into()).contains(next));
+        }
+        let digest = (change.epoch, first_digest.unwrap_or_default());
+        (self.lock_state().digests).insert(source.listed_member, digest);
+        Ok(())
+    }
+
+    /// Returns the latest verified configuration, after `source` has proven the epoch that it reports.
+    async fn fetch_configuration(
+        &self,
+        source: &Connector,
+    ) -> Result<Arc<Configuration>, ClientError> {
+        let epoch = source.get_status().await?.epoch;
+        self.epochs.fetch_configuration(source, epoch).await?;
+        (self.epochs.get_latest())
+            .ok_or_else(|| source.create_error(format!("epoch {epoch} has ended")))
+    }
+}
+
+impl State {
+    fn add_record(&mut self, member: MemberId, document: &Document, record: MemberRecord) {
+        let (author, revision) = (document.key.author, document.compute_revision());
+        if self.revisions.get(&author) >= Some(&revision) {
+            return;
+        }
+        self.revisions.insert(author, revision);
+        if let Some(api) = record.api {
+            (self.endpoints.entry(member))
+                .or_insert_with(|| watch::Sender::new(api.clone()))
+                .send_replace(api);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! A gateway keeps its node list current from the member records.
+
+use super::*;
+
+fn publish_api(network: &TestNetwork, id: usize, url: &str) {
+    let address = network.get_address(id, 0);
+    network.read_output(&format!(
+        "member publish --directory . --config validator-{id}/config.toml --address {address} --api-url {url}"
+    ));
+}
+
+fn get_api_url(network: &TestNetwork, id: usize) -> String {
+    format!("http://{}", network.get_address(id, 1))
+}
+
+/// Writes `own.json`, which lists only validator 0, and waits until that has every record.
+fn write_own_list(network: &TestNetwork) {
+    let nodes = [json!({ "index": 0, "url": get_api_url(network, 0) })];
+    let list = json!({ "format_version": 1, "nodes": nodes, "member_records": {} });
+    network.write_file("own.json", list.to_string());
+    wait_until("validator 0 has every record", || {
+        !(network.read_output("member list --directory . --nodes own.json")).contains("no record")
+    });
+}
+
+#[test]
+fn gateway_that_lists_one_validator_finds_a_joiner_and_a_moved_member() {
+    let mut network = TestNetwork::start(&[]);
+    for id in 0..4 {
+        publish_api(&network, id, &get_api_url(&network, id));
+    }
+    write_own_list(&network);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "--nodes own.json");
+    gateway.client.pay_until_acknowledged(1..=1);
+
+    network.read_output("reconfigure rehearse --directory . --add 1");
+    network.start_validators(4..5);
+    publish_api(&network, 4, &get_api_url(&network, 4));
+    publish_api(&network, 1, &get_api_url(&network, 5));
+    network.stop_validator(1, Signal::TERM);
+    let address = network.get_address(5, 1);
+    network.edit_config(1, |config| config.api.listen = address.parse().unwrap());
+    network.start_validators(1..2);
+    network.stop_validator(0, Signal::KILL);
+
+    // An absence needs a quorum, which is now all of the members that the list does not name.
+    wait_until("the gateway proves an absence", || {
+        gateway.client.look_up("r2").0 == 404
+    });
+    let receipts = gateway.client.pay_until_acknowledged(1..=2);
+    network.start_validators(0..1);
+    assert_paid_once(&network, &account, 2, &receipts);
+}
+
+#[test]
+fn exported_list_omits_a_member_that_claims_the_url_of_another() {
+    let mut network = TestNetwork::start(&[]);
+    for (id, owner) in [(0, 0), (1, 2), (2, 2), (3, 3)] {
+        publish_api(&network, id, &get_api_url(&network, owner));
+    }
+    write_own_list(&network);
+    let export = "member export --directory . --nodes own.json --output-directory";
+    network.read_output(&format!("{export} plain"));
+    let path = network.directory.path().join("plain/nodes.json");
+    let list = morrow_client::NodeList::read_file(&path).unwrap();
+    assert!(list.nodes.iter().map(|node| node.index.0).eq([0, 2, 3]));
+
+    network.stop_validator(0, Signal::KILL);
+    let output = network.run_client(&format!("{export} later"));
+    crate::support::assert_failure(&output, 1, "no listed node gives the member records");
+}
