@@ -36,6 +36,7 @@ def handle_run(arguments: Namespace) -> int:
     options = RunOptions(
         binary=arguments.binary,
         validator_count=arguments.validators,
+        quorum=arguments.quorum,
         byzantine=arguments.byzantine,
         behavior=arguments.behavior,
         transfer_lifetime_ms=arguments.transfer_lifetime_ms,
@@ -165,6 +166,7 @@ def parse_indexes(text: str) -> frozenset[int]:
 def add_run_flags(parser: ArgumentParser) -> None:
     add = parser.add_argument
     add("--validators", type=int, default=4)
+    add("--quorum", type=int, help="the votes in a certificate, if not n - f")
     add("--behavior", default="mixed", help="the attack that the --byzantine validators run")
     add("--transfer-lifetime-ms", type=int, default=300_000)
     add("--block-interval-ms", type=int, default=1_000)

@@ -101,7 +101,7 @@ def check_validators(
     records: Path, observations: Observations, options: CheckOptions, report: Report
 ) -> None:
     genesis, samples, faults, headers = observations
-    tolerated_count = genesis.max_faulty - len(options.byzantine)
+    tolerated_count = genesis.max_absent - len(options.byzantine)
     observers = [OBSERVER] if options.has_services else []
     check_agreement(records, headers, [*samples, *observers], report)
     if any(records.glob("audit-*.json")):

@@ -30,7 +30,7 @@ def check_signals(
             report.add_violation("false-safe-to-stop", f"no quorum holds the log after {fault}")
         if fault["name"] not in SIGNAL_DELAYS:
             continue
-        has_margin = len(fault["validators"]) < genesis.max_faulty
+        has_margin = len(fault["validators"]) < genesis.max_absent
         peer_delays = {} if has_margin else {"safe_to_stop": RECENT_SECONDS}
         for index, series in samples.items():
             delays = SIGNAL_DELAYS[fault["name"]] if index in fault["validators"] else peer_delays

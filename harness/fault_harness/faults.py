@@ -149,7 +149,7 @@ def add_interrupted_starts(injector: Injector) -> Injector:
     return interrupt_starts
 
 
-# "tolerated" leaves exactly a quorum, "blocking" one validator fewer, and "supermajority" is n - f.
+# "tolerated" leaves exactly a quorum, "blocking" one fewer, and "supermajority" is a quorum.
 Scope = Literal["tolerated", "blocking", "supermajority", "all"]
 # Entered once, before the validators start.
 Setup = Callable[[Processes], AbstractContextManager[None]]
@@ -243,7 +243,7 @@ def inject_fault(
     A fault during which payments continue also lasts until `probe` has made one or timed out.
     """
     kind, genesis = FAULT_KINDS[name], processes.network.genesis
-    tolerated = genesis.max_faulty - len(processes.byzantine)
+    tolerated = genesis.max_absent - len(processes.byzantine)
     victim_count = {
         "tolerated": tolerated,
         "blocking": tolerated + 1,
@@ -251,7 +251,7 @@ def inject_fault(
         "all": len(honest),
     }
     if victim_count[kind.scope] < 1:
-        raise HarnessError(f"the fault {name} needs fewer than {genesis.max_faulty} byzantine")
+        raise HarnessError(f"the fault {name} needs fewer than {genesis.max_absent} byzantine")
     victims = sorted(rng.sample(honest, victim_count[kind.scope]))
     others = [index for index in honest if index not in victims]
     offset_seconds = kind.clock_offset_seconds

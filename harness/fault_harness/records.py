@@ -127,20 +127,21 @@ class Genesis:
     """The network parameters that the checks depend on."""
 
     validator_count: int
+    quorum: int
     transfer_lifetime_ms: int
 
     @classmethod
     def load(cls, directory: Path) -> "Genesis":
         content = json.loads((directory / "genesis.json").read_text())
-        return cls(len(content["validators"]), content["parameters"]["transfer_lifetime_ms"])
+        return cls(
+            validator_count=len(content["validators"]),
+            quorum=len(content["threshold"]["polynomial"]),
+            transfer_lifetime_ms=content["parameters"]["transfer_lifetime_ms"],
+        )
 
     @property
-    def max_faulty(self) -> int:
-        return (self.validator_count - 1) // 3
-
-    @property
-    def quorum(self) -> int:
-        return self.validator_count - self.max_faulty
+    def max_absent(self) -> int:
+        return self.validator_count - self.quorum
 
     @property
     def step_budget_ms(self) -> int:

@@ -36,6 +36,7 @@ MAX_CONCURRENT_READERS = 8
 class RunOptions:
     binary: Path
     validator_count: int
+    quorum: int | None
     byzantine: frozenset[int]
     behavior: str
     transfer_lifetime_ms: int
@@ -60,6 +61,7 @@ def run_network(records: Path, options: RunOptions) -> Report:
     init_flags = (
         *("--transfer-lifetime-ms", str(options.transfer_lifetime_ms)),
         *("--block-interval-ms", str(options.block_interval_ms)),
+        *(() if options.quorum is None else ("--quorum", str(options.quorum))),
     )
     cores = options.validator_cores
     prefix = ["taskset", "--cpu-list", cores] if cores else []

@@ -26,6 +26,7 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     evidence: list[dict[str, int]] = field(default_factory=list)
     output: str = ""
+    quorum: int = 3
     submitted_count: int = 6
     acknowledged_count: int = 6
 
@@ -86,7 +87,8 @@ def write_record(record: Record, directory: Path) -> None:
         (directory / name).write_text("".join(json.dumps(value) + "\n" for value in values))
 
     parameters = {"transfer_lifetime_ms": LIFETIME_MS}
-    write_lines("genesis.json", [{"validators": [{}] * VALIDATOR_COUNT, "parameters": parameters}])
+    genesis = {"validators": [{}] * VALIDATOR_COUNT, "parameters": parameters}
+    write_lines("genesis.json", [{**genesis, "threshold": {"polynomial": [""] * record.quorum}}])
     write_lines("blocks.jsonl", [*record.blocks])
     headers = [
         Header(
@@ -313,6 +315,13 @@ class ValidatorsTest(CheckTest):
         self.assert_violations("stall")
         self.record.faults.append(Fault(name="pause", validators=[1], start=11, end=19))
         self.assert_violations()
+
+    def test_smaller_quorum_tolerates_one_more_absent_validator(self) -> None:
+        self.record.faults = [Fault(name="kill", validators=[0, 1], start=10, end=20)]
+        self.stall_network(10, 21)
+        self.assert_violations()
+        self.record.quorum = 2
+        self.assert_violations("stall")
 
     def test_detects_stall_until_end_of_record(self) -> None:
         self.stall_network(20, 30)
