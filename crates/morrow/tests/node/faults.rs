@@ -163,6 +163,8 @@ fn idle_sockets_and_aborted_handshakes_do_not_keep_peers_out() {
     wait_until("validator 0 listens", || {
         network.get_http(0, "/healthz").is_some()
     });
+    // HTTP is served before the start has opened all of its descriptors.
+    network.wait_for_log(0, "validator started");
     let baseline_descriptors = network.get_metric(0, "process_open_fds");
 
     let address = network.get_address(0, 0);
@@ -181,9 +183,13 @@ fn idle_sockets_and_aborted_handshakes_do_not_keep_peers_out() {
     wait_until("every bad socket is closed", || {
         network.get_metric(0, failures) >= 2_200.0
     });
+    // The first read of a block opens its segment for the store's cache. A peer can cause one at any time.
+    network.read_blocks(0, 1);
+    let (peer_socket_count, cached_segment_count) = (6.0, 1.0);
+    let expected_descriptors = baseline_descriptors + peer_socket_count + cached_segment_count;
     wait_until("the counters are at their baseline", || {
         network.get_metric(0, "morrow_pending_handshakes{listener=\"peer\"}") == 0.0
-            && network.get_metric(0, "process_open_fds") <= baseline_descriptors + 6.0
+            && network.get_metric(0, "process_open_fds") <= expected_descriptors
     });
 }
 
