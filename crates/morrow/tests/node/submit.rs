@@ -4,11 +4,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use morrow_client::get_unix_ms;
+use morrow_payments::{FilePayment, Order, Origin, Payer, PayerConfig, Payment, PaymentStatus};
 use morrow_types::TransferId;
 use rustix::process::Signal;
 
 use crate::client_support::parse_json_lines;
-use crate::payments::Account;
+use crate::payments::{Account, CREATED};
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
 const SUBMIT_FILE: &str =
@@ -252,37 +253,62 @@ fn repeated_command_pays_once_after_an_outage() {
 
 #[test]
 fn rerun_after_an_outage_replaces_expired_ids() {
-    // Without a quorum, a file is sent only within ten delay bounds of the last block.
     let mut network =
         TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
     let account = Account::generate_before_slot_end(&network, "bank");
     let submit = account.write_rows(&network, 1..=50);
-    // Without a quorum, validator 0 provides the latest header and orders nothing.
+    let (runtime, created) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        CREATED.parse().unwrap(),
+    );
+    let _context = runtime.enter();
+    let config = PayerConfig {
+        timeout: Some(std::time::Duration::from_secs(10)),
+        ..PayerConfig::default()
+    };
+    let state_file = account.open_state_file(&network, &format!("{}.key.state", account.name));
+    let payer = Payer::new(network.create_client(), state_file.unwrap(), config);
+    let orders = (1..=50).map(|amount| Order {
+        reference: format!("r{amount}").parse().unwrap(),
+        payment: Payment {
+            receiver: account.key,
+            amount,
+            currency: "EUR".parse().unwrap(),
+            memo: Vec::new(),
+        },
+        origin: Origin::File { created },
+        is_repeat_allowed: false,
+    });
+    // The check needs a running network, so the outage starts after it.
+    let file = runtime
+        .block_on(FilePayment::check_file(
+            &payer,
+            [Ok(orders.collect())],
+            created,
+        ))
+        .unwrap();
     for index in 1..4 {
         network.stop_validator(index, Signal::KILL);
     }
-    let output = network.run_client(&format!("{submit} --timeout 1 --json"));
-    assert_failure(&output, 1, "Run the same command again");
-    let (unknown_rows, expired_at_ms) = (
-        parse_json_lines(&output.stdout),
-        account.get_slot_end_ms(&network),
-    );
-    assert!(unknown_rows.len() == 50 && unknown_rows.iter().all(|row| row["status"] == "unknown"));
-    // A file that was withheld would have no id to replace.
-    assert!(
-        unknown_rows.iter().all(|row| row["id"].is_string()),
-        "{output:?}"
-    );
+    let statuses = runtime
+        .block_on(file.pay_chunk(&file.get_chunks()[0]))
+        .unwrap();
+    let sent_ids = Vec::from_iter(statuses.iter().map(|status| match status {
+        PaymentStatus::Unknown { id: Some(id), .. } => id.to_string(),
+        _ => panic!("expected an attempt with an unknown result: {status:?}"),
+    }));
+    assert_eq!(sent_ids.len(), 50);
+    drop(payer);
+    let expired_at_ms = account.get_slot_end_ms(&network);
 
     network.stop_validator(0, Signal::KILL);
     network.start_validators(1..4);
     wait_until("the ids expire", || get_unix_ms() > expired_at_ms);
     let rows = network.run_json(&submit);
-    assert!(rows.iter().all(|row| {
-        unknown_rows
-            .iter()
-            .all(|unknown| unknown["id"] != row["id"])
-    }));
+    assert!(
+        rows.iter()
+            .all(|row| { sent_ids.iter().all(|id| row["id"] != *id) })
+    );
     assert_each_paid_once(&network, 50);
 }
 

@@ -101,7 +101,7 @@ impl Account {
         self.write_csv(network, &(HEADER.to_owned() + &rows.collect::<String>()))
     }
 
-    fn open_state_file(&self, network: &TestNetwork, name: &str) -> anyhow::Result<StateFile> {
+    pub fn open_state_file(&self, network: &TestNetwork, name: &str) -> anyhow::Result<StateFile> {
         let key_file = network.read_file(&format!("{}.key", self.name));
         let key_file: Value = serde_json::from_slice(&key_file).unwrap();
         let seed = hex::decode(key_file["secret_key"].as_str().unwrap()).unwrap();
