@@ -37,3 +37,21 @@ A censored transfer costs at least two latencies unless it has a copy from the s
 
 1. What do the search's three worst attacks cost on machines?
 2. Did the code, the larger budget or the machines make 300,000/s slower? Both versions must run on the same machines, with one budget.
+
+## Second run
+
+Commit e0f6aab5 ran `search-results.toml` once, on other machines of the same size. They were much slower: the median machine lost 12% of its time to its host, and the worst five 44 to 55%.
+In the first run, those were 5%, and 25 to 37%. No history contradicted the log, and the three attacks ended with every transfer acknowledged.
+
+| Condition | Seconds | p50 | p99 | p99.9 | Median notarize round |
+|---|---|---|---|---|---|
+| `inflate-delays+repeat-shards` | 60 | 5,055 | 27,265 | 30,204 | 500 |
+| `split-vote-silent+hide-ancestors` | 60 | 2,512 | 6,504 | 10,717 | 290 |
+| `stale-candidate+repeat-shards` | 60 | 3,373 | 8,002 | 12,605 | 461 |
+
+- **The plan had no control at 20,000/s, which was a mistake.** It cannot tell how much is due to the attacks, the machines or the code. Short simulations had given 4.4, 3.7 and 3.4 s.
+- The first attack nearly stopped receipts for 23 s, in the stored round, whose p99 was 14 s. One honest validator took a mean of 2.3 s to sequence a block, against 23 ms at the median, and validators logged `catching up` three times.
+  The guess is that every quorum needed a validator that had fallen back to downloads. That is not reproduced.
+- Clients waited up to 28 s at one validator in that run.
+- Both runs at 300,000/s are invalid, because a generator did not finish. The others got 219,000 receipts a second with a p99 of 12.2 s from this commit, and 235,000 with 5.3 s from 0.4.0.
+  With the first run, that suggests a regression, and does not prove it.

@@ -125,6 +125,8 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
         let count = count_entries(Channel::Bulk, encode(&proposal).len());
         Message::Ancestors(Arc::new(vec![proposal; count]))
     },
+    // An empty query asks for every document.
+    |_| Message::Documents(Arc::new(DocumentMessage::Query(Vec::new()))),
 ];
 
 /// Real values that a member has seen.
