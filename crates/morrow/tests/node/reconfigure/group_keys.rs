@@ -97,9 +97,45 @@ fn prepare_at_one_height(network: &mut TestNetwork) {
     prepare_members(network, "");
 }
 
-/// Two of four members lose their key directories, so the group key can never sign again.
+/// Returns the highest block that a stopped founder has voted for, if member 0 or 1 has its certificate.
+fn find_certified_tip(network: &TestNetwork) -> Option<u64> {
+    // `prepare` ends a validator's voting, so it runs on copies.
+    network.run_script(
+        "mkdir copies; cp -Rp genesis.json validator-? copies
+        for id in 0 1 2 3; do morrow recover prepare --channel r --config copies/validator-$id/config.toml; done",
+    );
+    let read_max_height = |member_count, field| {
+        (0..member_count)
+            .map(|id| read_reported_height(network, id, field))
+            .max()
+    };
+    let (voted_height, durable_height) = (
+        read_max_height(4, "voted_height"),
+        read_max_height(2, "durable_height"),
+    );
+    network.run_script("rm -r copies r");
+    durable_height.filter(|_| durable_height >= voted_height)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum StopTime {
+    BetweenBlocks,
+    Arbitrary,
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn generation_with_a_fresh_key_follows_the_loss_of_the_group_key() {
+    check_generation_with_fresh_key(StopTime::BetweenBlocks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn generation_with_a_fresh_key_follows_a_stop_at_any_time() {
+    check_generation_with_fresh_key(StopTime::Arbitrary).await;
+}
+
+/// Two of four members lose their key directories, so the group key can never sign again.
+/// After a stop between blocks, the recovery needs no import and abandons no block.
+async fn check_generation_with_fresh_key(stop_time: StopTime) {
     let mut network = TestNetwork::start(&[]);
     network.run_script("for id in 0 1 2 3; do morrow keygen --output admin-$id.key; done");
     let admin = "--admin-key admin-{id}.key";
@@ -117,6 +153,12 @@ async fn generation_with_a_fresh_key_follows_the_loss_of_the_group_key() {
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
     let lost_key = network.read_stored_group_key(0);
     network.terminate_validators(0..4);
+    let mut certified_tip = find_certified_tip(&network);
+    while stop_time == StopTime::BetweenBlocks && certified_tip.is_none() {
+        network.start_validators(0..4);
+        network.terminate_validators(0..4);
+        certified_tip = find_certified_tip(&network);
+    }
     network.run_script("find validator-[23] -mindepth 1 -maxdepth 1 ! -name data ! -name config.toml ! -name genesis.json -exec rm -r {} +");
 
     let offline = "--offline --genesis genesis.json";
@@ -142,6 +184,9 @@ async fn generation_with_a_fresh_key_follows_the_loss_of_the_group_key() {
     // The stop can leave a block with stored votes and no certificate, which the lost key can never make.
     let kept_height = read_reported_height(&network, 0, "durable_height");
     let voted_heights = [0, 1, 2, 3].map(|id| read_reported_height(&network, id, "voted_height"));
+    if let Some(height) = certified_tip {
+        assert_eq!((kept_height, voted_heights), (height, [height; 4]));
+    }
     let mut propose =
         "recover propose --genesis genesis.json --channel r --configuration next.json".to_owned();
     if voted_heights.iter().any(|height| *height > kept_height) {
