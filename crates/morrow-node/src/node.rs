@@ -101,6 +101,7 @@ pub async fn run_node(
     let snapshot = node.snapshot.clone();
     let upgrade = ReleaseMonitor::spawn(
         &starter.supervisor,
+        api_runtime,
         setup.clone(),
         snapshot,
         upgrade_arguments,

@@ -216,6 +216,7 @@ impl ReleaseMonitor {
     /// current epoch requires one that has passed its check.
     pub fn spawn(
         supervisor: &Supervisor,
+        runtime: &'static tokio::runtime::Handle,
         setup: Arc<Setup>,
         snapshot: SnapshotCell,
         arguments: Vec<OsString>,
@@ -230,8 +231,7 @@ impl ReleaseMonitor {
         };
         let (sender, receiver) = oneshot::channel();
         supervisor.spawn("releases", ThreadClass::Data, move || {
-            let mut builder = tokio::runtime::Builder::new_current_thread();
-            let release = (builder.enable_all().build()?).block_on(monitor.wait_for_upgrade())?;
+            let release = runtime.block_on(monitor.wait_for_upgrade())?;
             // A validator that is already stopping has dropped the receiver.
             let _ = sender.send(release);
             Ok(())

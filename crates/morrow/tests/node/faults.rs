@@ -163,8 +163,6 @@ fn idle_sockets_and_aborted_handshakes_do_not_keep_peers_out() {
     wait_until("validator 0 listens", || {
         network.get_http(0, "/healthz").is_some()
     });
-    // HTTP is served before the start has opened all of its descriptors.
-    network.wait_for_log(0, "validator started");
     let baseline_descriptors = network.get_metric(0, "process_open_fds");
 
     let address = network.get_address(0, 0);
