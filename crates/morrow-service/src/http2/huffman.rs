@@ -61,7 +61,31 @@ pub fn decode_huffman(bytes: &[u8]) -> Option<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    /// Returns the bits of each symbol's code. `every_symbol_decodes` checks the table itself.
+    fn list_codes() -> Vec<Vec<u8>> {
+        let (mut codes, mut code) = (vec![Vec::new(); 256], 0_u32);
+        for (high_bit, symbols) in SYMBOLS_BY_CODE_LENGTH.iter().enumerate() {
+            code *= 2;
+            for &symbol in *symbols {
+                let bits = (0..=high_bit).rev().map(|shift| (code >> shift & 1) as u8);
+                codes[usize::from(symbol)] = bits.collect();
+                code += 1;
+            }
+        }
+        codes
+    }
+
+    fn encode_text(codes: &[Vec<u8>], text: &[u8]) -> Vec<u8> {
+        let mut bits = Vec::from_iter(text.iter().flat_map(|&it| &codes[usize::from(it)]).copied());
+        bits.resize(bits.len().next_multiple_of(8), 1);
+        let pack_byte = |bits: &[u8]| bits.iter().fold(0, |byte, bit| byte << 1 | bit);
+        bits.chunks(8).map(pack_byte).collect()
+    }
 
     fn decode_hex(text: &str) -> Option<Vec<u8>> {
         decode_huffman(&hex::decode(text).unwrap())
@@ -87,6 +111,17 @@ mod tests {
              fffe8fffffd3fffffabfffff5fffffff7ffffecfffffdbfffffbbfffff7ffffff0fffffbbf",
         );
         assert_eq!(text, Some(Vec::from_iter(0..=u8::MAX)));
+    }
+
+    #[test]
+    fn random_strings_decode() {
+        let (mut random, codes) = (StdRng::seed_from_u64(1), list_codes());
+        for index in 0..100_000 {
+            let length = random.random_range(0..30);
+            let alphabet = &[b' '..=b'~', 0..=u8::MAX][index % 2];
+            let text = Vec::from_iter((0..length).map(|_| random.random_range(alphabet.clone())));
+            assert_eq!(decode_huffman(&encode_text(&codes, &text)), Some(text));
+        }
     }
 
     #[test]
