@@ -1,1 +1,1 @@
-"""Runs a matrix of benchmarks on many machines. See docs/benchmarking.md."""
+"""Runs a matrix of benchmarks on many machines. See docs/reference/benchmarking.md."""

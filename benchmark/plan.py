@@ -16,7 +16,7 @@ CRASHED = "crashed"
 
 @dataclass(frozen=True)
 class Run:
-    """The settings of one run. docs/benchmarking.md describes each."""
+    """The settings of one run. docs/reference/benchmarking.md describes each."""
 
     name: str
     rate: int

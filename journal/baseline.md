@@ -54,7 +54,7 @@ One run each; the figures come from one of four load generators.
 
 | Option | Measures | Use |
 |---|---|---|
-| Scheme calls in one thread (`morrow-baseline`) | The arithmetic of one notarize round | Kept; figures in `docs/cryptography.md` |
+| Scheme calls in one thread (`morrow-baseline`) | The arithmetic of one notarize round | Kept; figures in `docs/internals/cryptography.md` |
 | One process per validator (`simplex-validator`) | A whole view: cryptography, transport and journal | Kept; figures below |
 
 `simplex-validator` runs commonware-consensus 2026.10.0 with the threshold VRF scheme, signatures in G1, authenticated

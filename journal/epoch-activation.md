@@ -22,7 +22,7 @@ The simulator bypasses the API, so only the tests with real processes found that
 The cost is that a hostile next member can delay a change until operators skip it. The reviewer's script for retention expected activation with two ready members
 stopped, and the script for the fork expected the opposite. Both cannot hold; 2 departed + 2 stale + 1 hostile is a quorum of 7.
 
-The fork has no complete fix under asynchrony, so `docs/epochs.md` states the bound. Rejected: stop voting once f + 1 members claim a later epoch. With 49 hostile, 49 departed and 3 stale
+The fork has no complete fix under asynchrony, so `docs/internals/epochs.md` states the bound. Rejected: stop voting once f + 1 members claim a later epoch. With 49 hostile, 49 departed and 3 stale
 members, only 49 can make that claim. Asking all claimants for the handover at once was rejected too, because at each ordinary handover a slow
 validator would fetch up to 149 copies. Doubling the requests per round reaches 99 sources in 7 rounds instead of 99, and one request per peer and heartbeat keeps the
 worst verification load at 49 a second, against 40 before. These figures are computed, not measured.

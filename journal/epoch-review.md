@@ -40,7 +40,7 @@ were replayed under that id, whichever identity had sent them. They are now drop
 | Present an honest vote as evidence in another epoch | Identity signatures cover the epoch. |
 | Keep a peer connection through an old key file that cannot be erased | Only the configurations of later epochs admit peers. |
 
-For forks, repeated transfers and uncertified blocks, the code of the boundary's rules 3, 4 and 7 agreed with [the description](../docs/epochs.md#the-boundary). No new scenario was written for them.
+For forks, repeated transfers and uncertified blocks, the code of the boundary's rules 3, 4 and 7 agreed with [the description](../docs/internals/epochs.md#the-boundary). No new scenario was written for them.
 
 ## Risks that this review left
 

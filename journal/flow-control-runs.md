@@ -1,6 +1,6 @@
 # What 150 machines showed about the budgets
 
-[Performance](../docs/performance.md) has the tables. This file has what went wrong in those runs, and what is still unexplained.
+[Performance](../docs/reference/performance.md) has the tables. This file has what went wrong in those runs, and what is still unexplained.
 
 ## Clients did not notice an overload
 

@@ -77,9 +77,9 @@ counter would miss the first offense of each kind, whose series starts at 1. One
 
 ## The exact conditions
 
-*Recent* means within 2 block intervals plus 30 delay bounds, which is 5 s by default. A validator adds 10 times the excess of its [delay estimate](../docs/protocol.md#the-timeout-unit) over that bound. A fault that closes no connection can
+*Recent* means within 2 block intervals plus 30 delay bounds, which is 5 s by default. A validator adds 10 times the excess of its [delay estimate](../docs/internals/protocol.md#the-timeout-unit) over that bound. A fault that closes no connection can
 take that long to show. A quorum must also have answered a query of the last 50 delay bounds, or 5 s if that is longer, so a validator whose messages take longer is not ready.
 
 Its votes must also be *timely*: for most recent proposals of other validators, its vote arrived within the view timeout of the certificate. A wrong clock or a slow disk fails
 that test after four such proposals, or those of 4 s if they are more. Validators tell each other whose votes are timely. `morrow_validators_in_service` is the highest k for which some validators in service
-each exchange timely votes with k of them, including themselves. One broken link therefore lowers it by one, even while a [relay](../docs/architecture.md#broken-links) replaces it, because that relay might be the next to stop.
+each exchange timely votes with k of them, including themselves. One broken link therefore lowers it by one, even while a [relay](../docs/internals/architecture.md#broken-links) replaces it, because that relay might be the next to stop.

@@ -1,7 +1,7 @@
 # Review of the lanes and the leader rules
 
 A model that did not write the design read the lanes, consensus, the policy and most of the log, compared them with
-`docs/lanes.md` and `docs/protocol.md`, and scripted attacks with at most f hostile validators. This is a model's review, not an audit.
+`docs/internals/lanes.md` and `docs/internals/protocol.md`, and scripted attacks with at most f hostile validators. This is a model's review, not an audit.
 It did not cover storage, the transport, the tally or the restart protocol.
 
     cargo test -p morrow-core --test scripted -- lane_budgets leader_attacks

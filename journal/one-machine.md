@@ -1,7 +1,7 @@
 # Comparing releases on one machine
 
 The new flow control had to leave 4 and 16 validators no slower than 0.2.0 (5e03e78), and 150 processes no slower than 0.1.0
-(6cbc05c). The second target was missed at first, and is met since overloaded validators take certificates from peers. [Performance](../docs/performance.md#one-machine) lists the runs, from
+(6cbc05c). The second target was missed at first, and is met since overloaded validators take certificates from peers. [Performance](../docs/reference/performance.md#one-machine) lists the runs, from
 idle machines with 32 AMD EPYC virtual cores without AVX-512 IFMA.
 
 ## A suspicion that did not reproduce

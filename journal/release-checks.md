@@ -1,11 +1,11 @@
 # Checks of earlier releases
 
-These are the recorded runs of 0.4.0 and 0.3.0, failures included. [Testing](../docs/testing.md) has the method.
+These are the recorded runs of 0.4.0 and 0.3.0, failures included. [Testing](../docs/internals/testing.md) has the method.
 
 ## Release 0.4.0
 
 Models ran these on one machine with 32 cores, mostly at a load average above 100. Those that ran real processes had written none of the fixes.
-After 8ad1ee4, whose code equals a2cc93c, only one rule for references has changed. The last testers still found new bugs, and the [known issues](../docs/known-issues.md) list the open ones.
+After 8ad1ee4, whose code equals a2cc93c, only one rule for references has changed. The last testers still found new bugs, and the [known issues](../docs/reference/known-issues.md) list the open ones.
 
 | Check | Commit | Result |
 |---|---|---|
@@ -16,7 +16,7 @@ After 8ad1ee4, whose code equals a2cc93c, only one rule for references has chang
 | `scripts/check-upgrade` from each release | 8ad1ee4 | Passed |
 | `scripts/check-procedures` | 8ad1ee4 | Seven cases passed. **`full_disk` failed** in its initial load on four shared cores, and passed alone. |
 | `morrow sim sweep --seeds 60000 --first-seed 210000000`, in two parts | a2cc93c | **[One stall](bugs/corrected-clock-refuses-votes.md)** |
-| `DURATION=60 scripts/measure-stalls` for the 18 attacks without a [row](../docs/stalls.md) | 588a930 | No violation |
+| `DURATION=60 scripts/measure-stalls` for the 18 attacks without a [row](../docs/internals/stalls.md) | 588a930 | No violation |
 | The README's `demo` and `cargo test` on a fresh clone | 4f97105 | Passed |
 | Each fuzz target for 120 s, without a sanitizer | b1de208 | [One failure](bugs/validator-set-has-two-encodings.md), since fixed |
 
@@ -30,7 +30,7 @@ prompt refusals on [overloaded links](#overloaded-links). **The runs on separate
 has not been run with 150 validators on that release.
 
 Each figure is from one run. Unless stated, it is from commit 1157afc on a virtual AMD EPYC machine with 32 cores, which other work kept at a load average of 17 to 110.
-Such runs show correctness. [Performance](../docs/performance.md) has the speed.
+Such runs show correctness. [Performance](../docs/reference/performance.md) has the speed.
 
 ### One machine
 
@@ -45,7 +45,7 @@ Such runs show correctness. [Performance](../docs/performance.md) has the speed.
 ### Separate machines
 
 Each validator had its own virtual machine, and the clients had two more. The clients were the load generator, `submit`, the Python client, two gateways and an observer. During
-the faults, each member ran its own steps of a [change](../docs/reconfiguration.md) that replaced one or two attackers. A power loss drops all unsynced writes, also those of key files.
+the faults, each member ran its own steps of a [change](../docs/operate/reconfiguration.md) that replaced one or two attackers. A power loss drops all unsynced writes, also those of key files.
 
 | | 13 validators | 49 validators |
 |---|---|---|
@@ -84,7 +84,7 @@ python3 -m fault_harness overload --records /tmp/overload --transfer-lifetime-ms
 Ten validators with default parameters shared one core, on which they sustained 3,826 transfers a second. They were offered 95,478 a second, acknowledged 3,206, and refused the
 rest with `busy`. There was no violation, and the longest gap between blocks was 1.3 s. Once the duplicate window was full, their mean memory went from 129 to 132 MiB, and the peak of any was 159.
 
-A validator that falls behind while its core is saturated says that it is catching up, and [pauses its live data](../docs/protocol.md#catch-up).
+A validator that falls behind while its core is saturated says that it is catching up, and [pauses its live data](../docs/internals/protocol.md#catch-up).
 That is tested for full links, and not for full cores.
 
 ### Overloaded links
@@ -99,7 +99,7 @@ Four validators each had a network namespace, limited to 20 Mbit/s each way by `
 | 5,000 | 180 | 0.5% | 7.4 s | 14.9 s |
 
 In the last row the submissions alone exceed the links. The network still orders about 270 transfers a second, but only 23 a second get their receipt in time. The others end as `unknown`,
-and a retry finds them. So the client's [handling of an overload](../docs/client-guide.md#overload) does not protect a link that the client itself can fill.
+and a retry finds them. So the client's [handling of an overload](../docs/integrate/client-guide.md#overload) does not protect a link that the client itself can fill.
 
 ### Fuzzing
 

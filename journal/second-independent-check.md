@@ -4,7 +4,7 @@
 
 The first check on separate machines preceded epochs, the gateway and the observer. Its record held only the load generator and the probe. The overload
 test had passed only after its transfer lifetime was shortened, and nobody had followed most operator procedures as written. A model that had written none of the
-validator listed the promises from the documents, and read the source only to explain a failure. `docs/testing.md` has the list, and `release-checks.md` the final results.
+validator listed the promises from the documents, and read the source only to explain a failure. `docs/internals/testing.md` has the list, and `release-checks.md` the final results.
 
 ## Decisions
 

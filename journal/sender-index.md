@@ -58,4 +58,4 @@ A start replaces a file that reaches above the stored blocks with its part below
 The original stays unused as `NAME.unconfirmed` until other files cover its heights.
 
 A validator that lacks both blocks and their entries, such as after a wipe or as a joiner, fetches the entries that f + 1 peers hold, also below a gap, at up to 1.6 MB/s. It needs the answers of 2f + 1 peers, or f + 1 that agree,
-so f liars can neither hide a sender nor add one. Each of those peers sends 16 bytes a sender. They may differ in a sender that has also paid in later blocks. Until that ends, the validator fails [`/safez`](../docs/operations.md#taking-a-validator-down).
+so f liars can neither hide a sender nor add one. Each of those peers sends 16 bytes a sender. They may differ in a sender that has also paid in later blocks. Until that ends, the validator fails [`/safez`](../docs/operate/operations.md#taking-a-validator-down).

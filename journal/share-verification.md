@@ -70,7 +70,7 @@ cost a second pairing, 690 µs. A weight hashed from both signatures needs neith
 
 Decompressing and subgroup-checking 101 shares takes 5.2 ms; decoding them uncompressed takes 0.03 ms
 (`cargo run --release -p morrow-crypto --example steps`). A notarize round has twice that, more than all its other work.
-The price is 48 more bytes per share. `docs/cryptography.md` has the argument.
+The price is 48 more bytes per share. `docs/internals/cryptography.md` has the argument.
 
 The rule needs sums that are exact outside G1. Reading the `blst` source showed that `mult_pippenger` does not always run
 Pippenger's method: below 32 points it switches to the windowed tables, and for one point to a ladder. A test at 101 points

@@ -94,9 +94,9 @@ begin.
 - A start trims a torn tail, and rewrites and syncs what is left of it. Everything that the validator
   restores is durable, also after a kill or a failed sync.
 - A start logs each damaged segment and each trimmed tail. A damaged segment keeps its bytes, and nothing is appended to it. A validator fetches
-  the blocks that the damage hides, and an [observer](../docs/observer.md#damaged-segments) first recovers them from the file.
+  the blocks that the damage hides, and an [observer](../docs/integrate/observer.md#damaged-segments) first recovers them from the file.
 - A start compares the files with the manifest, and a running validator repeats that every 10 s, or at most 2% of the time. It logs each segment or index file that is
-  missing, truncated or outdated, and each foreign index file. The validator is not [whole](../docs/monitoring.md#signals) until it has fetched their blocks.
+  missing, truncated or outdated, and each foreign index file. The validator is not [whole](../docs/operate/monitoring.md#signals) until it has fetched their blocks.
   It writes the index entries of its highest 2,048 blocks again from memory.
 - A start renames a damaged `epochs.log`, `evidence.log` or `evidence-copies.log` to `NAME.damaged-N`, logs that, and continues with the intact records. Each start searches those files
   for further records, and stores the ones that verify against genesis. Until that start, commands that read a damaged log fail.
@@ -110,13 +110,13 @@ begin.
   name, synced and renamed. Their directory is then synced, and so is the parent of each new directory.
 - Storage assumes that the disk honors flushes, and that a torn write leaves each byte old or new.
 
-A vote leaves after one sync. The [watermark](../docs/storage.md#format-version-5) that covers it becomes durable only with the next, so after a power cut, damage to that vote would look like a torn tail.
+A vote leaves after one sync. The [watermark](../docs/operate/storage.md#format-version-5) that covers it becomes durable only with the next, so after a power cut, damage to that vote would look like a torn tail.
 `votes.log` therefore holds the log twice, and a start takes the longer copy. Only separate faults in both copies of that very vote, together with the power cut, could hide it.
 
 A new installation must set `retention_hours`. With `inf` nothing is deleted, so the disk fills at the network's rate, which hostile members can raise to the data budget. With a period, the validator prunes blocks that are that much
 older than its highest block, both by timestamp and at one block per `block_interval_ms`.
-A [jump of block time](../docs/clocks.md#retention) does not count, so a wrong clock deletes nothing.
-It never prunes the duplicate window, a block with an unexpired [early id](../docs/clocks.md#early-ids), an unordered batch, evidence, or a block that is not yet indexed or uploaded.
+A [jump of block time](../docs/operate/clocks.md#retention) does not count, so a wrong clock deletes nothing.
+It never prunes the duplicate window, a block with an unexpired [early id](../docs/operate/clocks.md#early-ids), an unordered batch, evidence, or a block that is not yet indexed or uploaded.
 Disk space is freed by deleting whole segments, at most 8 each time the manifest is written. A batch that is never ordered can keep
 up to 6 further segments on disk. Pruning cannot be undone by a longer period. A validator that
 recovers from a lost disk fetches only its retention period, and reports older blocks as pruned. With or without a period, it writes the blocks of a gap of 16 or more heights to

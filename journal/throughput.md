@@ -1,7 +1,7 @@
 # Throughput at 150 validators
 
 All figures are from 150 four-core virtual machines in three sites, with 1 Gbit/s each. They are single runs of 13 to 30 s.
-`docs/performance.md` has the method and the current figures.
+`docs/reference/performance.md` has the method and the current figures.
 
 ## The first version collapsed at 200,000/s
 

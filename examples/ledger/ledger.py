@@ -1,7 +1,7 @@
 """A downstream ledger that applies Morrow's log to SQLite exactly once.
 
 Each block's entries, balances and log position commit in one transaction, so a crash at any
-moment leaves the state after some whole block. docs/ledger-guide.md explains the design.
+moment leaves the state after some whole block. docs/integrate/ledger-guide.md explains the design.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 # Fast clocks pruned blocks early
 
 Found by a model that tested the documents against each other, on 0.3.0.
-`docs/clocks.md` guaranteed only a quarter of the retention period under fast clocks and the short block interval. It was not run on real processes.
+`docs/operate/clocks.md` guaranteed only a quarter of the retention period under fast clocks and the short block interval. It was not run on real processes.
 
 ## Cause
 

@@ -1,7 +1,7 @@
 # One hostile validator confirmed a wrong clock step
 
 Found by a model that tested the documents against the promises, on 0.3.0.
-`docs/clocks.md` admitted that one validator could make block time take on a quorum's wrong step: after an hour or less by supplying ids of that time, or at once by leading after a stall of 30 s. It was not run on real processes.
+`docs/operate/clocks.md` admitted that one validator could make block time take on a quorum's wrong step: after an hour or less by supplying ids of that time, or at once by leading after a stall of 30 s. It was not run on real processes.
 
 ## Cause
 

@@ -21,7 +21,7 @@ None was built.
 
 ## Remedy
 
-The voters restart without their vote logs and with `--accept-lost-votes`, as [the operations guide](../../docs/recovery.md) says. They then store the block. That worked in one run on real processes.
+The voters restart without their vote logs and with `--accept-lost-votes`, as [the operations guide](../../docs/operate/recovery.md) says. They then store the block. That worked in one run on real processes.
 
 ## Tests
 

@@ -19,7 +19,7 @@ The status page mentions that message.
 
 ## Fix
 
-The refused validator now asks each peer for a [departure notice](../../docs/epochs.md#peer-access). That connection ends after TLS and one answer, so the departed identity never reaches the peer protocol.
+The refused validator now asks each peer for a [departure notice](../../docs/internals/epochs.md#peer-access). That connection ends after TLS and one answer, so the departed identity never reaches the peer protocol.
 
 The notice is the handover that removed the member, and genesis verifies it. A share must also outlive the handover until a later block is durable. That block's header would prove it,
 but may be pruned, and the latest header would let a departed member watch the network's traffic. So a peer answers only if it has such a block, and the member waits for enough answers: more than f at first, and now more than 2f.

@@ -14,6 +14,6 @@ The network must resume in the first history, so it does in the second. If more 
 | Keep the certified handover in the key directory | Only a backup from after the handover has it, and that one has no retired share. |
 
 **Cost.** The recovery abandons the change with its blocks. Removed members are members again, and members that kept only the new share count toward f.
-The operators know which history is theirs, so the [procedure](../../docs/recovery.md) now has them run `reconfigure recover` first. Afterwards, the same change can be submitted again.
+The operators know which history is theirs, so the [procedure](../../docs/operate/recovery.md) now has them run `reconfigure recover` first. Afterwards, the same change can be submitted again.
 
 **Tests.** `known_issue_key_backups_from_before_a_handover_resume_no_retired_shares` is expected to fail. `change_that_a_recovery_has_abandoned_activates_again` checks the remedy.

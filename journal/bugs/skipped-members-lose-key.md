@@ -12,7 +12,7 @@ first case, and so they do in the second. The honest members then know n - f - 1
 
 ## Fix
 
-Each dealing now also holds a [verifiable encryption](../../docs/ceremony.md#cryptography) of every share. Before a member signs a transcript without somebody's approval, it verifies that
+Each dealing now also holds a [verifiable encryption](../../docs/operate/ceremony.md#cryptography) of every share. Before a member signs a transcript without somebody's approval, it verifies that
 member's ciphertext in each dealing. If one is invalid, it publishes an accusation, which has the effect of the absent member's complaint.
 
 | Option | Result |
@@ -44,7 +44,7 @@ Each member now records the cards of every change that it approves or steps in. 
 
 ## Cost and limits
 
-[The guide](../../docs/ceremony.md#cost) has the time and the sizes. Earlier releases cannot read the new dealings. The construction has had no external audit.
+[The guide](../../docs/operate/ceremony.md#cost) has the time and the sizes. Earlier releases cannot read the new dealings. The construction has had no external audit.
 
 ## Members without a card
 

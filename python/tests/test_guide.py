@@ -24,7 +24,7 @@ def run_document(document: str, directory: Path) -> list[str]:
 
 
 def test_guide_runs_twice_and_pays_its_stored_transfer_once(devnet: Devnet) -> None:
-    guide, directory = "docs/python-client.md", devnet.directory.parent
+    guide, directory = "docs/integrate/python-client.md", devnet.directory.parent
     (keygen,) = re.findall(r"^morrow (keygen .*)", extract_code(guide, "sh"), re.MULTILINE)
     subprocess.run([BINARY, *keygen.split()], cwd=directory, check=True)
     first, second = run_document(guide, directory), run_document(guide, directory)

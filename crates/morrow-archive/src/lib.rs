@@ -1,7 +1,7 @@
 //! A node's history in an [`ObjectStore`], which may be slow, and may lose or alter objects.
 //!
 //! No certificate proves an absence, so the uploader signs a catalog, whose digests cover every byte
-//! that an answer depends on. The crate has no thread, clock or socket. `docs/archive.md` has the layout.
+//! that an answer depends on. The crate has no thread, clock or socket. `docs/operate/archive.md` has the layout.
 
 mod archive;
 mod builder;

@@ -1,4 +1,4 @@
-//! The rules that make the boundary between two epochs safe. `docs/epochs.md` argues for each.
+//! The rules that make the boundary between two epochs safe. `docs/internals/epochs.md` argues for each.
 
 use morrow_crypto::Digest;
 use morrow_types::{Handover, LogHeader, LogVerifier, Message, Proposal, View};

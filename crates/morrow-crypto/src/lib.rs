@@ -4,7 +4,7 @@
 //! [`ShareCollector`], and runs the collector's jobs on a [`KeySet`]. A client needs only a
 //! [`GroupVerifier`]. The threshold logic is generic over a [`Curve`].
 //!
-//! `docs/cryptography.md` has the equations and the soundness arguments.
+//! `docs/internals/cryptography.md` has the equations and the soundness arguments.
 
 mod arithmetic;
 #[cfg(target_arch = "x86_64")]

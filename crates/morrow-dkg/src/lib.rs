@@ -18,7 +18,7 @@
 //! message only confirms that key, and is no share of any seed.
 //!
 //! The crate does no IO. A [`MessageSet`] holds the messages that one party has received, and
-//! [`Participant::step`] returns the messages that a member owes. `docs/ceremony.md` is the manual.
+//! [`Participant::step`] returns the messages that a member owes. `docs/operate/ceremony.md` is the manual.
 
 mod change_card;
 mod change_documents;

@@ -118,7 +118,7 @@ impl EventRecorder {
             Event::Diverged { height } => bail!(
                 "the log has forked at or below height {height}: a quorum has certified blocks that do not \
                  extend this validator's. That happens if more than f validators are rolled back or \
-                 hostile. Keep the data directory as evidence, and see docs/recovery.md"
+                 hostile. Keep the data directory as evidence, and see docs/operate/recovery.md"
             ),
         }
         Ok(())

@@ -11,7 +11,7 @@
 //! that lacks the block.
 //!
 //! The crate has no clock, randomness or file of its own, so `morrow recover` and the simulator run
-//! the same code. `docs/recovery.md` is the manual.
+//! the same code. `docs/operate/recovery.md` is the manual.
 
 mod entry;
 mod error;

@@ -21,7 +21,7 @@ pub enum Promise {
     P7,
 }
 
-/// A property that every run checks. `docs/simulator.md` says when each one fails, and
+/// A property that every run checks. `docs/internals/simulator.md` says when each one fails, and
 /// `tests/checks.rs` compiles only if it names a weakening under which each one does.
 #[derive(
     Clone,

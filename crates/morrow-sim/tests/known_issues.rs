@@ -1,4 +1,4 @@
-//! Open bugs. Each test asserts a promise that does not hold yet; `docs/known-issues.md` lists them.
+//! Open bugs. Each test asserts a promise that does not hold yet; `docs/reference/known-issues.md` lists them.
 
 use std::sync::LazyLock;
 

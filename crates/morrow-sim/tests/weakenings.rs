@@ -1,4 +1,4 @@
-//! Each naive design fails at the seed that `docs/attacks.md` gives, and Morrow's passes there.
+//! Each naive design fails at the seed that `docs/reference/attacks.md` gives, and Morrow's passes there.
 
 mod common;
 

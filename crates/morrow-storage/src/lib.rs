@@ -1,7 +1,7 @@
 //! A validator's vote log and block store, over a [`Disk`].
 //!
 //! The crate has no thread, clock or randomness, so the node and the simulator run the same code.
-//! `docs/storage.md` describes the files.
+//! `docs/operate/storage.md` describes the files.
 
 mod abandonment;
 mod archive;

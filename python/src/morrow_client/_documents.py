@@ -1,4 +1,4 @@
-"""Decodes handovers, generations and lane indexes, as `docs/formats.md` defines them."""
+"""Decodes handovers, generations and lane indexes, as `docs/reference/formats.md` defines them."""
 
 import struct
 from collections.abc import Mapping, Sequence, Set

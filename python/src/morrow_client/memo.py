@@ -1,4 +1,4 @@
-"""The typed fields that a memo can carry. docs/formats.md specifies the bytes."""
+"""The typed fields that a memo can carry. docs/reference/formats.md specifies the bytes."""
 
 from dataclasses import dataclass
 

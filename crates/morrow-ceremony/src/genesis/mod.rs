@@ -1,4 +1,4 @@
-//! The first ceremony, which creates the group key and genesis. `docs/ceremony.md` is the manual.
+//! The first ceremony, which creates the group key and genesis. `docs/operate/ceremony.md` is the manual.
 
 mod finish;
 mod roster;

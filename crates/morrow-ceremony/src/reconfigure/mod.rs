@@ -1,4 +1,4 @@
-//! Changes of members, keys and parameters. `docs/reconfiguration.md` is the manual.
+//! Changes of members, keys and parameters. `docs/operate/reconfiguration.md` is the manual.
 
 mod addresses;
 mod admin_key;

@@ -1,4 +1,4 @@
-//! The start of a new generation. `morrow-recovery` has the rules, and `docs/recovery.md` is the manual.
+//! The start of a new generation. `morrow-recovery` has the rules, and `docs/operate/recovery.md` is the manual.
 
 mod channel;
 mod description;

@@ -1,4 +1,4 @@
-//! Runs one machine per epoch, and replaces it at each handover. See `docs/epochs.md`.
+//! Runs one machine per epoch, and replaces it at each handover. See `docs/internals/epochs.md`.
 //!
 //! - `answers` charges each message to its sender's budget, before anything else handles it.
 //! - `routing` authorizes each peer by its identity, and translates between ids and indexes.

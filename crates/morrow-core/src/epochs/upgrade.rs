@@ -1,4 +1,4 @@
-//! A change to a protocol version that only another binary implements. See `docs/upgrades.md`.
+//! A change to a protocol version that only another binary implements. See `docs/operate/upgrades.md`.
 //!
 //! The member stores the handover and becomes a follower. The driver then replaces the process.
 

@@ -1,6 +1,6 @@
 //! The timings that decide latency and the cost of hostile leaders.
 //!
-//! `docs/protocol.md` derives each one.
+//! `docs/internals/protocol.md` derives each one.
 
 use morrow_types::Network;
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! Replaces the process with the binary of a later protocol version.
 //!
 //! An installed release cannot be changed, so all later ones must keep what it expects of them.
-//! `docs/upgrades.md` lists those contracts.
+//! `docs/operate/upgrades.md` lists those contracts.
 //!
 //! - `installation` finds the binaries, and `trusted_path` decides whether one may be executed.
 //! - `release` runs a binary's check or executes it, and `self_check` is that check in this binary.

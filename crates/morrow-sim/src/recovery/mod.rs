@@ -8,7 +8,7 @@
 //! - `changes` replaces members and keys before a disaster.
 //! - `archives` gives each member retention and a faulty object store.
 //! - `cluster` runs the validators, and `history` checks everything that they send and store.
-//! - `operators` follows `docs/recovery.md`.
+//! - `operators` follows `docs/operate/recovery.md`.
 
 mod archives;
 mod changes;

@@ -1,4 +1,4 @@
-//! The members' operators, who follow `docs/recovery.md` despite power cuts and partitions.
+//! The members' operators, who follow `docs/operate/recovery.md` despite power cuts and partitions.
 
 use morrow_archive::StoreError;
 use morrow_crypto::{Digest, SigningKey};

@@ -1,4 +1,4 @@
-//! Operators who wipe their validators in turn, by the procedure of `docs/operations.md`.
+//! Operators who wipe their validators in turn, by the procedure of `docs/operate/operations.md`.
 
 use super::{Action, World};
 use crate::scenario::FaultKind;

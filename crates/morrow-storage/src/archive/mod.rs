@@ -1,6 +1,6 @@
 //! A file of consecutive blocks that verifies offline, from genesis alone.
 //!
-//! `docs/formats.md` has the layout. Certificates cover the handovers and the blocks.
+//! `docs/reference/formats.md` has the layout. Certificates cover the handovers and the blocks.
 
 mod columns;
 mod frame;

@@ -1,6 +1,6 @@
 use morrow_types::*;
 
-/// The example of docs/formats.md, which the Python client's tests also use.
+/// The example of docs/reference/formats.md, which the Python client's tests also use.
 const EXAMPLE: &[u8] = b"\xffME1\x00\x50\x5c\x18\xa3\x01\0\0\x05E2E-1\0\x02\xab\xcdrent";
 
 #[test]

@@ -179,7 +179,7 @@ Global___TransferResult: _TypeAlias = TransferResult  # noqa: Y015
 
 @_typing.final
 class ClaimSignature(_message.Message):
-    """A validator's signature over a claim. docs/formats.md defines the signed bytes."""
+    """A validator's signature over a claim. docs/reference/formats.md defines the signed bytes."""
 
     DESCRIPTOR: _descriptor.Descriptor
 

@@ -20,7 +20,7 @@ use crate::output::{UsageError, print_line};
 ///
 /// Every member runs `prepare`, anyone runs `propose`, a quorum runs `approve`, and everyone runs
 /// `install`. The channel directory can travel by any means, trusted or not. Nothing else can abandon
-/// a block. See docs/recovery.md.
+/// a block. See docs/operate/recovery.md.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]

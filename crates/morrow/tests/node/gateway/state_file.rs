@@ -8,7 +8,7 @@ use crate::payments::sources::{prune_blocks, restore_backups, start_with_backups
 
 const COUNT_RECEIPTS: &str = "SELECT ifnull(sum(receipt_count), 0) FROM receipt_groups";
 
-/// Takes a backup as docs/payments.md describes.
+/// Takes a backup as docs/integrate/payments.md describes.
 pub fn back_up_state(path: &std::path::Path) -> Vec<u8> {
     let directory = tempfile::tempdir().unwrap();
     let backup_path = directory.path().join("backup");

@@ -1,4 +1,4 @@
-//! Runs the commands of docs/reconfiguration.md.
+//! Runs the commands of docs/operate/reconfiguration.md.
 
 use rustix::process::Signal;
 
@@ -6,7 +6,7 @@ use crate::support::{TestNetwork, assert_failure};
 
 #[test]
 fn guide_works_as_written() {
-    let page = include_str!("../../../../../docs/reconfiguration.md");
+    let page = include_str!("../../../../../docs/operate/reconfiguration.md");
     let mut network = TestNetwork::start(&[]);
     let script: String = page
         .split("```")

@@ -141,7 +141,7 @@ fn abandoned_share_is_erased_without_its_wrapping_key_or_its_configuration() {
 #[test]
 fn documented_backup_restores_a_member_after_a_change() {
     const KEY_DIRECTORY: &str = "/var/lib/morrow/keys";
-    let page = include_str!("../../../../../docs/operations.md");
+    let page = include_str!("../../../../../docs/operate/operations.md");
     assert!(page.contains(&format!("key_file = \"{KEY_DIRECTORY}/validator.key\"")));
     assert!(
         include_str!("../../../../../deploy/morrow.service").contains("\nStateDirectory=morrow\n")
