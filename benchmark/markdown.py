@@ -1,4 +1,4 @@
-"""Formats summaries as the tables of docs/reference/performance.md, followed by each run's details."""
+"""Formats summaries as Markdown tables, followed by each run's details."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 

@@ -9,7 +9,7 @@ The base windows of the lanes never shrank, and together held over 20 s of work 
 
 ## First fix
 
-Each owner now has a [congestion window](../../docs/internals/lanes.md#congestion). The table is from `slow-validators.toml`, whose links carry a 64th of the budget, with 11,755 transfers and seed 1.
+Each owner now has a [congestion window](../../docs/internals/lanes.md). The table is from `slow-validators.toml`, whose links carry a 64th of the budget, with 11,755 transfers and seed 1.
 
 | Cumulative change | Without an outcome | Slowest receipt | What it showed |
 |---|---|---|---|
@@ -28,7 +28,7 @@ After that fix, `slow-processors.toml` still left 67,024 of 254,749 transfers wi
 
 | Where | Why nobody refused them | Fix |
 |---|---|---|
-| In finalized blocks, up to 75 views above the durable one | The slow validators were behind in sequencing, but answered probes at once. The fast owners saw no sign of a queue, and kept admitting. | A validator that a block waits for says so with `SequencingLate`. Owners then apply a [pending limit](../../docs/internals/lanes.md#congestion). |
+| In finalized blocks, up to 75 views above the durable one | The slow validators were behind in sequencing, but answered probes at once. The fast owners saw no sign of a queue, and kept admitting. | A validator that a block waits for says so with `SequencingLate`. Owners then apply a [pending limit](../../docs/internals/lanes.md). |
 | In flight, from one late refusal to the next | No validator seemed full, so the client counted no peak. | An overdue, refused transfer counts as blocked. One period without a blocked transfer no longer ends an overload. |
 | Behind the oldest waiting transfer | Only that one was considered for shedding, and a validator held it. | Each tick sheds past it. |
 | In the client, at the end of the load | One late block reset the count, and a shrinking backlog is never shed. | A late block resets nothing while the client sheds. |

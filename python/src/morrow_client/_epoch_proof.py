@@ -1,7 +1,7 @@
 """Shows by fresh, signed statuses that the latest verified epoch is the current one.
 
 After the network has grown, its f hostile members outnumber the f of an earlier epoch, so the
-claimants of an expiry cannot decide that. `docs/internals/epochs.md` gives the rule and its reasons.
+claimants of an expiry cannot decide that. `docs/internals/epochs.md` gives the rule.
 """
 
 import math
