@@ -261,7 +261,7 @@ impl Starter<'_> {
             inputs: inputs.clone(),
             metrics: metrics.clone(),
             monitor: Default::default(),
-            logged_damage: Arc::default(),
+            damage_report_count: Arc::default(),
         };
         self.spawn_http(listeners.http, snapshot.clone(), registry, reader.clone());
         let cell = snapshot.clone();

@@ -29,6 +29,8 @@ pub(crate) struct Catalog {
     pub archived: RangeInclusiveSet<u64>,
     /// The heights found damaged in this run and not yet replaced.
     pub damaged: RangeInclusiveSet<u64>,
+    /// The heights found damaged since the last [`crate::BlockReader::take_damaged_heights`].
+    pub unreported_damage: RangeInclusiveSet<u64>,
     /// Like `damaged`, but of all runs. Other absent heights can still have index entries of abandoned blocks.
     pub previously_held: RangeInclusiveSet<u64>,
     /// The heights that a start has dropped because it could read no block at or above them.
@@ -63,6 +65,7 @@ impl Catalog {
             pinned: RangeInclusiveSet::new(),
             archived: RangeInclusiveSet::new(),
             damaged: RangeInclusiveSet::new(),
+            unreported_damage: RangeInclusiveSet::new(),
             previously_held: RangeInclusiveSet::new(),
             dropped: RangeInclusiveSet::new(),
             segment_heights: BTreeMap::new(),

@@ -4,9 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use morrow_types::Height;
-use rangemap::RangeInclusiveSet;
-
 use crate::error::{Result, ignore_damage};
 use crate::frame::Location;
 use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name};
@@ -16,29 +13,14 @@ use crate::retention::read_segment_start;
 use crate::store::{Store, to_damage_error};
 use crate::{BlockReader, StorageError};
 
-/// The result of [`BlockReader::check_files`].
-#[derive(Debug, Default)]
-pub struct LostBlocks {
-    /// The files that lack the blocks.
-    pub file_names: BTreeSet<String>,
-    heights: RangeInclusiveSet<u64>,
-}
-
-impl LostBlocks {
-    /// Iterates over the heights that the check has marked as damaged.
-    pub fn iter_heights(&self) -> impl Iterator<Item = Height> {
-        self.heights.iter().cloned().flatten().map(Height)
-    }
-}
-
 impl BlockReader {
     /// Compares the files with the manifest, as a start does, and marks the blocks that they lack.
     /// It first takes back the blocks that have become readable again, and suspends the lost files
-    /// of the sender index.
-    pub fn check_files(&self) -> Result<LostBlocks> {
+    /// of the sender index. Returns the names of the files that lack blocks.
+    pub fn check_files(&self) -> Result<BTreeSet<String>> {
         self.check_run_files();
         let Some(manifest) = Manifest::read(&self.store.directory)? else {
-            return Ok(LostBlocks::default());
+            return Ok(BTreeSet::new());
         };
         self.store.close_files();
         self.restore_intact_blocks()?;
@@ -61,7 +43,7 @@ pub(crate) struct FileCheck<'a> {
     history_segments: BTreeSet<u32>,
     /// By segment, whether its blocks can refer to batches in one of `short_segments`.
     has_short_reference: BTreeMap<u32, bool>,
-    lost: LostBlocks,
+    lost_file_names: BTreeSet<String>,
 }
 
 impl<'a> FileCheck<'a> {
@@ -97,11 +79,11 @@ impl<'a> FileCheck<'a> {
             short_segments,
             history_segments: manifest.history.highest_heights.keys().copied().collect(),
             has_short_reference: BTreeMap::new(),
-            lost: LostBlocks::default(),
+            lost_file_names: BTreeSet::new(),
         })
     }
 
-    pub fn mark_lost_blocks(mut self) -> Result<LostBlocks> {
+    pub fn mark_lost_blocks(mut self) -> Result<BTreeSet<String>> {
         for (mut first, last) in std::mem::take(&mut self.indexed) {
             while first <= last {
                 let last_in_file = last.min(first | (HEIGHTS_PER_INDEX_FILE - 1));
@@ -119,11 +101,11 @@ impl<'a> FileCheck<'a> {
                     && self.may_lack_bytes(entry)?
                     && let Some(name) = self.mark_if_lost(height, Self::check_locations)?
                 {
-                    self.lost.file_names.insert(name);
+                    self.lost_file_names.insert(name);
                 }
             }
         }
-        Ok(self.lost)
+        Ok(self.lost_file_names)
     }
 
     /// Checks `heights`, which are in one index file. A file that is too short, too old or foreign
@@ -149,7 +131,7 @@ impl<'a> FileCheck<'a> {
         };
         for height in heights {
             if self.mark_if_lost(height, check_entry)?.is_some() || self.request_rewrite(height) {
-                self.lost.file_names.insert(index_name.clone());
+                self.lost_file_names.insert(index_name.clone());
             }
         }
         Ok(())
@@ -203,7 +185,7 @@ impl<'a> FileCheck<'a> {
     /// Marks the block at `height` if `check` finds damage, and then returns the file's name. A read
     /// error marks nothing, because a short outage of the volume would cost the whole history.
     fn mark_if_lost(
-        &mut self,
+        &self,
         height: u64,
         check: impl FnOnce(&Self, u64, IndexEntry) -> Result<()>,
     ) -> Result<Option<String>> {
@@ -215,9 +197,6 @@ impl<'a> FileCheck<'a> {
         match entry.and_then(|entry| check(self, height, entry)) {
             Err(StorageError::DamagedFile { file, .. }) => {
                 let is_retained = store.mark_damaged::<()>(height, replacement_count).is_err();
-                if is_retained {
-                    self.lost.heights.insert(height..=height);
-                }
                 Ok(is_retained.then_some(file))
             }
             result => ignore_damage(result).map(|_| None),

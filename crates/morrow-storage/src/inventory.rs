@@ -23,7 +23,7 @@ impl BlockReader {
     }
 
     /// Returns the digest that the successor of `height` names, if its header is readable. It marks
-    /// no damage, because the caller would not have that block repaired.
+    /// no damage, so that an outage of the volume does not spread from one block to the next.
     pub fn read_required_digest(&self, height: Height) -> Option<Digest> {
         let Height(next_height) = height.plus(1);
         let (entry, _) = self.store.find_entry(next_height).ok()??;

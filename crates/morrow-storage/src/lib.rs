@@ -55,7 +55,6 @@ pub use directory_id::DirectoryIds;
 pub use disk::{Disk, DiskFile, DiskSpace};
 pub use error::StorageError;
 pub use evidence_copies::{EvidenceCopyLog, read_evidence_copies};
-pub use file_check::LostBlocks;
 pub use file_disk::{FileDisk, create_directory};
 pub use lookup::{Lookup, Resolution};
 #[cfg(feature = "simulation")]

@@ -139,6 +139,8 @@ fn open_directory(
     let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence, &epochs)?;
     let vote_log = VoteLog::create(directory, log.clone(), options.vote_log_bytes)?;
     let reader = BlockReader { store };
+    // `missing` reports the damage that this start has found.
+    reader.store.get_catalog_mut().unreported_damage.clear();
     let missing = reader.get_missing();
     let required_digests = (missing.iter())
         .filter_map(|gap| Some((*gap.end(), reader.read_required_digest(*gap.end())?)))

@@ -65,6 +65,20 @@ impl BlockReader {
             .collect()
     }
 
+    /// Returns, highest first, the blocks that any operation has marked as damaged since the last call
+    /// and that are still damaged. The caller must have them repaired. Errors alone do not name them
+    /// all, because writes, retention and checks continue without a damaged block.
+    pub fn take_damaged_heights(&self) -> Vec<Height> {
+        if self.store.get_catalog().unreported_damage.is_empty() {
+            return Vec::new();
+        }
+        let mut catalog = self.store.get_catalog_mut();
+        let heights = std::mem::take(&mut catalog.unreported_damage);
+        let heights = heights.iter().cloned().flatten().rev();
+        let damaged = heights.filter(|height| catalog.damaged.contains(height));
+        damaged.map(Height).collect()
+    }
+
     /// Returns whether [`crate::open`] has reported damage.
     pub fn was_damaged_at_start(&self) -> bool {
         self.store.get_catalog().was_damaged_at_start

@@ -129,11 +129,7 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     if manifest_segment.is_none() {
         exclude_abandoned_blocks(store, &replay.recoveries);
     }
-    replay.report.lost_files = file_check
-        .mark_lost_blocks()?
-        .file_names
-        .into_iter()
-        .collect();
+    replay.report.lost_files = file_check.mark_lost_blocks()?.into_iter().collect();
     Ok(replay)
 }
 

@@ -124,6 +124,7 @@ impl Store {
         if catalog.replacement_count == replacement_count {
             catalog.held.remove(height..=height);
             catalog.damaged.insert(height..=height);
+            catalog.unreported_damage.insert(height..=height);
             catalog.previously_held.insert(height..=height);
             catalog.is_manifest_outdated = true;
         }

@@ -126,7 +126,7 @@ impl Replica {
             inputs: InputSender::disconnected(),
             metrics: Arc::new(Metrics::new()?),
             monitor: Default::default(),
-            logged_damage: Arc::default(),
+            damage_report_count: Arc::default(),
         };
         let membership = Membership::restore(
             &Configuration::from_genesis(genesis).into(),

@@ -80,14 +80,15 @@ pub fn spawn_vote_log(
 pub fn spawn_data_log(
     supervisor: &Supervisor,
     mut log: DataLog,
-    Reader {
+    reader: Reader,
+    stored_height: watch::Sender<Height>,
+) -> Result<LogThread<DataRecord>> {
+    let Reader {
         blocks,
         inputs,
         metrics,
         ..
-    }: Reader,
-    stored_height: watch::Sender<Height>,
-) -> Result<LogThread<DataRecord>> {
+    } = reader.clone();
     let (writer, records) = LogWriter::new();
     let sync_seconds = metrics.sync_seconds.with_label_values(&["data"]);
     let first_height = metrics.first_height.clone();
@@ -96,9 +97,12 @@ pub fn spawn_data_log(
     let thread = supervisor.spawn("data-log", ThreadClass::Data, move || {
         let commit = |log: &mut DataLog, group: &[DataRecord]| {
             group.iter().try_for_each(|record| log.append(record))?;
+            reader.report_new_damage();
             log.sync()
         };
         let report = |_: &mut DataLog, count| {
+            // Otherwise the sync of a repair could make the machine report a whole history.
+            reader.report_new_damage();
             inputs.send(Input::Inventory(blocks.get_inventory().into()));
             inputs.send(Input::DataSynced { count });
             first_height.set(blocks.get_first_stored_height().0 as i64);

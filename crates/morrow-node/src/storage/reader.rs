@@ -40,8 +40,8 @@ pub struct Reader {
     pub inputs: InputSender,
     pub metrics: Arc<Metrics>,
     pub monitor: ReadMonitor,
-    /// Every read of a damaged block fails until its repair, but only the first is logged.
-    pub logged_damage: Arc<AtomicU64>,
+    /// Rises when new damage is found, which starts a check of the files.
+    pub damage_report_count: Arc<AtomicU64>,
 }
 
 impl Reader {
@@ -53,6 +53,24 @@ impl Reader {
         self.report_failure(self.monitor.track_read(|| operation(&self.blocks)))
     }
 
+    /// Has every block repaired that storage has marked as damaged since the last call. Each read and
+    /// each write of the data log calls it, and `maintain_storage` reads once a second.
+    pub fn report_new_damage(&self) -> Vec<Height> {
+        let heights = self.blocks.take_damaged_heights();
+        if let Some(Height(height)) = heights.first() {
+            tracing::warn!(
+                height,
+                block_count = heights.len(),
+                "stored block is damaged; fetching it again"
+            );
+            self.damage_report_count.fetch_add(1, Ordering::Relaxed);
+        }
+        for height in &heights {
+            self.report_damage(*height);
+        }
+        heights
+    }
+
     pub fn report_damage(&self, height: Height) {
         self.metrics.damaged_reads.inc();
         if let Some(digest) = self.blocks.read_required_digest(height) {
@@ -62,17 +80,11 @@ impl Reader {
     }
 
     fn report_failure<T>(&self, result: Result<T, StorageError>) -> Option<T> {
+        let reported_heights = self.report_new_damage();
         match result {
             Ok(value) => return Some(value),
-            Err(StorageError::Damaged(height)) => {
-                if self.logged_damage.swap(height.0, Ordering::Relaxed) != height.0 {
-                    tracing::warn!(
-                        height = height.0,
-                        "stored block is damaged; fetching it again"
-                    );
-                }
-                self.report_damage(height);
-            }
+            Err(StorageError::Damaged(height)) if reported_heights.contains(&height) => {}
+            Err(StorageError::Damaged(height)) => self.report_damage(height),
             Err(error) => {
                 tracing::error!(%error, "cannot read stored blocks");
                 self.metrics.failed_reads.inc();
@@ -132,7 +144,7 @@ impl Reader {
             }
             logged_names = names;
             let (damage, pause) = (
-                self.logged_damage.load(Ordering::Relaxed),
+                self.damage_report_count.load(Ordering::Relaxed),
                 checked_at.elapsed(),
             );
             if pause >= min_pause && (damage != checked_damage || pause >= FILE_CHECK_INTERVAL) {
@@ -147,13 +159,8 @@ impl Reader {
     }
 
     fn check_files(&self) {
-        let lost = self
-            .report_failure(self.blocks.check_files())
-            .unwrap_or_default();
-        lost.file_names.iter().for_each(|name| log_lost_file(name));
-        for height in lost.iter_heights() {
-            self.report_damage(height);
-        }
+        let names = self.report_failure(self.blocks.check_files());
+        names.iter().flatten().for_each(|name| log_lost_file(name));
     }
 
     /// Tests reads and clears their caches periodically, and warns while space is low. Fails once

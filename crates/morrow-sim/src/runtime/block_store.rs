@@ -159,6 +159,13 @@ impl BlockStore {
         }
     }
 
+    pub fn take_damaged_heights(&self) -> Vec<Height> {
+        match self {
+            Self::Private(_, reader) => reader.take_damaged_heights(),
+            Self::Shared(_) => Vec::new(),
+        }
+    }
+
     pub fn find_held_height(&self, max_height: Height) -> Height {
         match self {
             Self::Private(_, reader) => reader.find_held_height(max_height),

@@ -1,7 +1,7 @@
 //! Torn and damaged segments, index files and manifests.
 
 use morrow_storage::{Disk, Lookup, MemoryDisk, Opened, Options, Resolution, StorageError};
-use morrow_types::{DataRecord, Height};
+use morrow_types::{DataRecord, Height, encode};
 
 use crate::chain::*;
 
@@ -71,6 +71,12 @@ fn check_and_repair(mut opened: Opened, chain: &Chain) -> usize {
         .get_missing()
         .into_iter()
         .flat_map(|r| r.start().0..=r.end().0);
+    // The start and `take_damaged_heights` together name each missing block once.
+    let missing_at_start = opened.restored.missing.iter();
+    let mut reported = Vec::from_iter(missing_at_start.flat_map(|r| r.start().0..=r.end().0));
+    reported.extend(reader.take_damaged_heights().iter().map(|height| height.0));
+    reported.sort();
+    assert_eq!(reported, Vec::from_iter(missing.clone()));
     let heights = missing.chain(reader.get_height().0 + 1..=chain.blocks.len() as u64);
     let repairs: Vec<_> = heights.map(|height| chain.fetch_block(height)).collect();
     write_records(&mut opened, &repairs);
@@ -297,4 +303,42 @@ fn a_damaged_permanent_log_is_reported_and_keeps_its_bytes() {
         assert_eq!(reopened.report, Default::default());
         assert_eq!(reopened.restored.evidence, opened.restored.evidence);
     }
+}
+
+/// Returns an open store in which the headers at `heights` are damaged and not yet read.
+fn damage_headers(heights: &[u64]) -> (Opened, Chain) {
+    let (disk, chain, options) = write_history();
+    let opened = open_disk(&disk, options).unwrap();
+    for height in heights {
+        let certified = &chain.get_block(*height).certified;
+        damage_bytes(&disk, &encode(&certified.header));
+    }
+    opened.reader.clear_caches();
+    (opened, chain)
+}
+
+#[test]
+fn damage_that_a_repair_finds_in_the_successor_is_reported() {
+    let (mut opened, chain) = damage_headers(&[2, 3]);
+    assert!(opened.reader.read_header(Height(2)).is_err());
+    assert_eq!(opened.reader.take_damaged_heights(), [Height(2)]);
+    write_records(&mut opened, &[chain.fetch_block(2)]);
+    assert_eq!(opened.reader.take_damaged_heights(), [Height(3)]);
+    assert_eq!(opened.reader.take_damaged_heights(), []);
+}
+
+#[test]
+fn damage_that_the_file_check_finds_above_a_gap_is_reported() {
+    let (opened, _) = damage_headers(&[2, 3]);
+    assert!(opened.reader.read_header(Height(2)).is_err());
+    opened.reader.check_files().unwrap();
+    assert_eq!(opened.reader.take_damaged_heights(), [3, 2].map(Height));
+}
+
+#[test]
+fn repaired_block_is_not_reported_as_damaged() {
+    let (mut opened, chain) = damage_headers(&[2]);
+    opened.reader.scrub_block(Height(2)).unwrap();
+    write_records(&mut opened, &[chain.fetch_block(2)]);
+    assert_eq!(opened.reader.take_damaged_heights(), []);
 }

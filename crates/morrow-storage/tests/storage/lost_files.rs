@@ -64,10 +64,11 @@ fn start_finds_every_block_of_a_lost_file() {
 fn file_check_finds_every_block_of_a_file_that_is_lost_during_a_run() {
     check_each_loss(|disk, lose_file| {
         let reader = morrow_storage::open_reader(disk.clone(), &create_network()).unwrap();
-        assert_eq!(reader.check_files().unwrap().iter_heights().count(), 0);
+        reader.check_files().unwrap();
+        assert_eq!(reader.take_damaged_heights(), []);
         lose_file();
-        let lost = reader.check_files().unwrap();
-        assert_eq!(lost.iter_heights().count(), count_missing(&reader));
+        reader.check_files().unwrap();
+        assert_eq!(reader.take_damaged_heights().len(), count_missing(&reader));
         reader
     });
 }
@@ -129,9 +130,9 @@ fn cached_entries_of_a_lost_index_file_are_written_again() {
     write_records(&mut opened, &chain.add_blocks(30, 1, 10_000));
     disk.remove_file(INDEX_NAME).unwrap();
     let lost = opened.reader.check_files().unwrap();
-    assert!(lost.file_names.contains(INDEX_NAME));
+    assert!(lost.contains(INDEX_NAME));
     write_records(&mut opened, &[]);
-    assert!(opened.reader.check_files().unwrap().file_names.is_empty());
+    assert!(opened.reader.check_files().unwrap().is_empty());
     assert_eq!(count_missing(&reopen_disk(&disk).reader), 0);
 }
 
@@ -141,8 +142,8 @@ fn truncated_index_file_is_noticed_after_it_has_grown_again() {
     let mut opened = reopen_disk(&disk);
     write_file(&disk, INDEX_NAME, &read_file(&disk, INDEX_NAME)[..10 * 32]);
     write_records(&mut opened, &chain.add_blocks(5, 1, 10_000));
-    let lost = opened.reader.check_files().unwrap();
-    assert_eq!(lost.iter_heights().next(), Some(Height(10)));
+    opened.reader.check_files().unwrap();
+    assert_eq!(opened.reader.take_damaged_heights().pop(), Some(Height(10)));
 }
 
 /// After a wipe, another block can have the location that the earlier index gives for a height.
