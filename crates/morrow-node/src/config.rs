@@ -159,7 +159,7 @@ pub struct Limits {
     pub client_lookups_per_second: NonZeroU32,
     /// The rate at which blocks are read from disk for all clients.
     pub client_block_mib_per_second: NonZeroU32,
-    /// The rate at which blocks are read from disk for all peers. Half of the data budget limits it too.
+    /// The rate at which blocks are read from disk for all peers. The data budget limits it too.
     pub peer_block_mib_per_second: NonZeroU32,
     /// The rate at which stored blocks are checked for damage. 0 turns the check off.
     pub scrub_mib_per_second: u32,

@@ -13,8 +13,8 @@ const FIXED_DESCRIPTORS: usize = 128;
 const DESCRIPTORS_PER_PEER: usize = 4 + MAX_CONCURRENT_ATTEMPTS;
 const LISTENER_COUNT: usize = 3;
 /// Above the 598 connections that the peers of the largest network open at once.
-const MAX_PENDING_CONNECTIONS: usize = 1024;
-const MAX_TUNNELS: usize = 512;
+pub const MAX_PENDING_CONNECTIONS: usize = 1024;
+pub const MAX_TUNNELS: usize = 512;
 /// Two sockets as a relay, and one for an own request.
 const DESCRIPTORS_PER_TUNNEL: usize = 3;
 const MIN_CLIENT_CONNECTIONS: usize = 32;
@@ -69,12 +69,21 @@ fn count_client_connections(limit: usize, validator_count: usize) -> usize {
     limit.saturating_sub(reserved_count + LISTENER_COUNT * count_pending_connections(limit))
 }
 
-fn check_limit(limit: usize, validator_count: usize, client_count: usize) -> Result<()> {
+/// Returns the lowest limit on open files, from `first_limit` on, that leaves enough for the clients.
+pub fn find_sufficient_limit(
+    first_limit: usize,
+    validator_count: usize,
+    client_count: usize,
+) -> Option<usize> {
     let min_count = MIN_CLIENT_CONNECTIONS.max(DESCRIPTORS_PER_CLIENT * client_count);
-    let is_enough = |limit: &usize| count_client_connections(*limit, validator_count) >= min_count;
-    let min_limit = (limit..MAX_DESCRIPTORS as usize).find(is_enough);
+    (first_limit..=first_limit.max(MAX_DESCRIPTORS as usize))
+        .find(|limit| count_client_connections(*limit, validator_count) >= min_count)
+}
+
+fn check_limit(limit: usize, validator_count: usize, client_count: usize) -> Result<()> {
+    let min_limit = find_sufficient_limit(limit, validator_count, client_count);
     ensure!(
-        is_enough(&limit),
+        min_limit == Some(limit),
         "the limit on open files is {limit}, but a network of {validator_count} validators needs \
          at least {}; raise it with `ulimit -n` or LimitNOFILE (API clients: {client_count})",
         min_limit.unwrap_or(limit)

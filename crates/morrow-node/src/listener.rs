@@ -13,7 +13,7 @@ use crate::metrics::{GaugeGuard, ListenerMetrics};
 use crate::rate::RateLimiter;
 
 /// A handshake costs about 0.2 ms, so this rate takes under half of a core.
-const MAX_ACCEPTS_PER_SECOND: usize = 2_000;
+pub const MAX_ACCEPTS_PER_SECOND: usize = 2_000;
 
 /// The time in which a new connection must authenticate or send its request.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

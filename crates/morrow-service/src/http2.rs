@@ -16,7 +16,7 @@ use tokio_util::bytes::{Buf, BufMut};
 
 use self::headers::HeaderFilter;
 use self::transport::GuardedTransport;
-pub use self::transport::MAX_ANONYMOUS_STREAMS;
+pub use self::transport::{MAX_ANONYMOUS_STREAMS, MAX_SETTINGS_PER_SECOND};
 
 /// The fixed text that opens an HTTP/2 connection.
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";

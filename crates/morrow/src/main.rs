@@ -13,6 +13,8 @@ mod output;
 mod output_file;
 #[cfg(target_os = "linux")]
 mod process_flags;
+#[cfg(all(test, feature = "simulation"))]
+mod reference_pages;
 mod upgrade;
 
 use std::process::ExitCode;

@@ -17,13 +17,13 @@ use crate::rate::RateLimiter;
 use crate::{Limits, MIB};
 
 /// The connections of one client that get large flow-control windows.
-const MAX_LARGE_CONNECTIONS: usize = 16;
+pub const MAX_LARGE_CONNECTIONS: usize = 16;
 /// After the machine finds a client's queue full, the API refuses for it for this long, which
 /// keeps a flood off the consensus thread. A full queue takes longer than this to drain.
 const PAUSE_DURATION: Duration = Duration::from_millis(50);
 /// Finding an invalid signature takes up to 32 single checks, which delay the whole lane. Each adds
 /// this to its client's debt, which time repays.
-const INVALID_SIGNATURE_DEBT: Duration = Duration::from_millis(20);
+pub const INVALID_SIGNATURE_DEBT: Duration = Duration::from_millis(20);
 /// A client with more debt is paused.
 const ALLOWED_DEBT: Duration = Duration::from_secs(1);
 const MAX_DEBT: Duration = Duration::from_secs(11);

@@ -27,28 +27,28 @@ use crate::MIB;
 
 /// With two block pieces, this is all that a stream holds for a client that does not read.
 const SEND_BUFFER_BYTES: usize = 32 * 1024;
-const MAX_HEADER_BYTES: u32 = 16 * 1024;
+pub const MAX_HEADER_BYTES: u32 = 16 * 1024;
 
 /// What a connection may buffer. A client can fill a window at any time, so it is reserved whole.
-struct Capacity {
+pub struct Capacity {
     /// For one call. The connection has twice as much: h2 allows half of that for the overhead of
     /// small frames, which a stream of single transfers would otherwise exceed.
-    window_bytes: u32,
+    pub window_bytes: u32,
     max_frame_bytes: u32,
-    max_call_count: u32,
+    pub max_call_count: u32,
     /// The window, the TLS and frame buffers, and the state of refused and reset calls.
-    reserved_bytes: usize,
+    pub reserved_bytes: usize,
 }
 
 /// At a round trip of 80 ms, one stream can carry 26 MB/s: 150,000 transfers a second.
-const LARGE: Capacity = Capacity {
+pub const LARGE: Capacity = Capacity {
     window_bytes: 2 * MIB as u32,
     max_frame_bytes: 128 * 1024,
     max_call_count: 4096,
     reserved_bytes: 8 * MIB,
 };
 /// The least that HTTP/2 allows or recommends. It does not slow down a block stream.
-const SMALL: Capacity = Capacity {
+pub const SMALL: Capacity = Capacity {
     window_bytes: 65_535,
     max_frame_bytes: 16 * 1024,
     max_call_count: 100,

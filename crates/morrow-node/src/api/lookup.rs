@@ -17,9 +17,9 @@ use crate::fair_queue::FairQueue;
 use crate::storage::Reader;
 use crate::threads::{Supervisor, ThreadClass};
 
-const MAX_QUEUED_LOOKUPS_PER_CLIENT: usize = 32_768;
+pub const MAX_QUEUED_LOOKUPS_PER_CLIENT: usize = 32_768;
 /// A lookup that has not started after this time is answered with `busy`.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 const ARCHIVE_THREAD_COUNT: usize = 8;
 const STORAGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 

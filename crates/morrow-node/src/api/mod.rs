@@ -9,6 +9,8 @@ mod client;
 mod connection;
 mod document_service;
 mod documents;
+#[cfg(test)]
+pub mod limits_page;
 mod listing;
 mod local_user;
 mod lookup;

@@ -23,7 +23,7 @@ use crate::lock::Mutex;
 /// The bookkeeping of one frame in a queue.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// The receipts of about 400,000 transfers, which is a client's default quota of submissions.
-const MAX_UNREAD_BYTES: usize = 32 * MIB;
+pub const MAX_UNREAD_BYTES: usize = 32 * MIB;
 /// An error may quote its request, and h2 queues headers without flow control or a reservation.
 const MAX_MESSAGE_BYTES: usize = 512;
 

@@ -24,8 +24,8 @@ use crate::listener::accept_connections;
 use crate::metrics::ListenerMetrics;
 
 /// A connection serves one request, within this time.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_REQUEST_BYTES: usize = 16 * 1024;
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub const MAX_REQUEST_BYTES: usize = 16 * 1024;
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:";
 
 pub fn spawn_http(listener: TcpListener, reporter: Reporter) {

@@ -14,11 +14,11 @@ pub const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REPLY_DELAY: Duration = Duration::from_secs(1);
 /// TCP has retransmitted three times by then. Its later attempts are so far apart that a new
 /// connection is faster.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Above the usual block interval, so that votes make heartbeats unnecessary.
-const CONTROL_IDLE_INTERVAL: Duration = Duration::from_millis(1_500);
+pub const CONTROL_IDLE_INTERVAL: Duration = Duration::from_millis(1_500);
 /// Below the idle timeouts of firewalls and proxies.
-const BULK_IDLE_INTERVAL: Duration = Duration::from_secs(20);
+pub const BULK_IDLE_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Returns `timeout`, or a few message delays if that is longer.
 pub fn scale_timeout(timeout: Duration, delay_bound: Duration) -> Duration {

@@ -15,6 +15,8 @@ mod frame;
 mod handle;
 mod handshake;
 mod limits;
+#[cfg(test)]
+pub mod limits_page;
 mod link;
 mod liveness;
 mod mesh;

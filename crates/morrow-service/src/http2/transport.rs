@@ -13,7 +13,7 @@ use super::{FrameScanner, HeaderFilter};
 /// The number of HEADERS frames at which a connection waits for its client to be authenticated.
 pub const MAX_ANONYMOUS_STREAMS: usize = 16;
 /// h2 visits every stream for each SETTINGS frame. A client that tunes its window sends a few.
-const MAX_SETTINGS_PER_SECOND: usize = 100;
+pub const MAX_SETTINGS_PER_SECOND: usize = 100;
 const READ_BUFFER_BYTES: usize = 8 * 1024;
 
 pub struct GuardedTransport<T, F> {

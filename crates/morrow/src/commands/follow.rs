@@ -22,6 +22,7 @@ const PIPE_BYTES: usize = 1024 * 1024;
 /// Each block's certificate, Merkle root, link to the previous block and sequence numbers are
 /// checked. With more than one validator, it switches when one fails, stalls or lies.
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("help/follow.txt"))]
 pub struct Arguments {
     /// The first height
     #[arg(long, value_name = "H", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]

@@ -24,6 +24,7 @@ enum Command {
     ///
     /// The previous key certifies each new one, so the nodes need not be trusted. A generation can
     /// withdraw blocks, so it is added only if --accept-generation names it.
+    #[command(after_long_help = include_str!("help/genesis_update.txt"))]
     Update(UpdateArguments),
 }
 

@@ -25,6 +25,8 @@ const MAX_CUTOVER_AGE_MINUTES: u64 = 10;
 /// Create an account's Ed25519 key and print its address
 ///
 /// It also creates FILE.state, in which `morrow submit` records the references that the key has paid.
+/// The JSON has `address`, and `public_key`, which is the form in receipts and blocks. Every flag
+/// for a receiver or a sender takes either.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key file to create, with mode 0600. An existing file is never overwritten

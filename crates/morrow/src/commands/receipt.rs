@@ -17,6 +17,7 @@ use crate::client::run_async;
 ///
 /// Exits 0 only if the transfer is in the log.
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("help/receipt.txt"))]
 pub struct Arguments {
     /// The sender's public key
     #[arg(long, value_name = "KEY", value_parser = crate::client::key_file::parse_public_key, required_unless_present_any = ["sequence", "reference"])]

@@ -11,6 +11,7 @@ use crate::output::{print_json, print_line};
 
 /// Print one validator's own report of its state
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("help/status.txt"))]
 pub struct Arguments {
     /// Print JSON
     #[arg(long)]

@@ -15,6 +15,9 @@ mod requester;
 mod selector;
 mod server;
 
+#[cfg(test)]
+pub use server::CONTROL_BYTE_RATE;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_types::MemberId;
 use tokio::net::TcpStream;

@@ -24,7 +24,7 @@ use crate::peer::handshake::TunnelRequester;
 use crate::peer::roster::Admission;
 
 /// The bytes per second of all control tunnels. Bulk tunnels get half the data budget, or this.
-const CONTROL_BYTE_RATE: usize = 8 * MIB;
+pub const CONTROL_BYTE_RATE: usize = 8 * MIB;
 /// Each read is charged enough bytes that the tunnels of one channel make no more than these.
 const READS_PER_SECOND: usize = 8_000;
 const READ_BYTES: usize = 32 * 1024;

@@ -43,6 +43,7 @@ const ACCOUNT_COUNT: u64 = 1 << 16;
 /// The offered rate counts the results that came back, so it is what the validators processed.
 /// Receipts are verified.
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("../help/bench_flood.txt"))]
 pub struct Arguments {
     #[command(flatten)]
     target: Target,

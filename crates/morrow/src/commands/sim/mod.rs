@@ -11,7 +11,7 @@ mod shrink;
 mod summary;
 mod sweep;
 
-/// Runs a network under virtual time, with faults and attacks that replay from a seed
+/// Run a network under virtual time, with faults and attacks that replay from a seed
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]

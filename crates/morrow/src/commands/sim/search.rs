@@ -22,6 +22,7 @@ const PRINTED_CANDIDATE_COUNT: usize = 8;
 #[derive(clap::Args)]
 #[command(mut_arg("views", |argument| set_search_default(argument, "200").help("The number of views of each run [default: 200, or the scenario's]")))]
 #[command(mut_arg("validators", |argument| set_search_default(argument, "16")))]
+#[command(after_long_help = include_str!("../help/sim_search.txt"))]
 pub struct Arguments {
     /// Gives the network, the load, the hostile validators and a first strategy: a behavior from
     /// `sim list`, or a scenario file [default: withhold-votes]

@@ -28,6 +28,7 @@ use crate::client::run_async;
 /// always safe to run the same command again.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("identity").required(true))]
+#[command(after_long_help = include_str!("../help/submit.txt"))]
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,

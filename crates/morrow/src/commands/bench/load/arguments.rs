@@ -13,6 +13,7 @@ use crate::commands::bench::target::Target;
 /// retries and fails over as any client does, and exits 0 if every transfer was acknowledged.
 #[derive(clap::Parser)]
 #[command(group = clap::ArgGroup::new("source").required(true))]
+#[command(after_long_help = include_str!("../../help/bench_load.txt"))]
 pub struct Arguments {
     #[command(flatten)]
     pub target: Target,
