@@ -30,5 +30,19 @@ The other direction then paid twice in a test: the token's ids looked like those
 |---|---|
 | Check bits in a token's tag | With 16 of the 74 bits, 200 million tags collide with a probability of 7%. |
 | Block at any id with the token's time | One random id in 330,001 has it, so a program that shares the key would stop a gateway by chance. |
-| **Block if the key's first unknown id has it, and look each reference up under the token's tag too** | The lookup is exact, so the block can be lifted once the token has stopped. |
-| **`keygen` refuses a key that the token has not generated** | No log shows two first payments that are in flight together. This removes that case unless the user confirms an import. Replicas are not checked, because they get a copy of the key file. |
+| Block if the key's first unknown id has it, and look each reference up under the token's tag too | Built, and deleted. It covers only payments that are already in the log. |
+| `keygen` refuses a key that the token has not generated, unless `--allow-imported-key` is given | Built, and deleted. With the flag, two first payments in flight together, one from each side, both paid. |
+
+Both fixes treated a symptom. The cause is that one sender had two functions from a reference to an id, and the network removes only equal ids. These rules would remove the cause. Only the last was built.
+
+| Rule | Verdict |
+|---|---|
+| Both derive the same ids | A key file of 0.4.0 hashes its seed, which a token cannot do, and existing keys must keep their ids. |
+| The token's key file gets a copy of the old tag secret | It needs the old file, so it does not cover an import without one. A token cannot sign a spelling into its nonce, so each of its payments would have an unknown spelling. |
+| The token first sends a marker transfer, and waits for the key file's slot to end | A 0.4.0 gateway ignores the marker, and every ledger would see a transfer that is no payment. |
+| **A token signs only with a key that has `CKA_LOCAL` and `CKA_NEVER_EXTRACTABLE`** | The first attribute excludes an import, and the second an export. No key file can then have the seed, so a move to an HSM is always a [rotation](account-key-rotation.md) with a cutover. |
+
+The attributes are checked whenever the token is opened, because a key file with a URI is easy to write without `keygen`. The rule replaced the flag, a field of the state file, a blocking condition and the second lookup.
+It has two costs. A bank gets a new address when it moves to an HSM. And it must replicate the key with its vendor's cloning or backup, because a key that can be wrapped is refused. Only SoftHSM was tested, so whether a vendor's clone keeps both attributes is unknown.
+
+A token's slots are still offset by its secret. That stops a replica with other nonces, and a key that another program has paid with, once the log shows such a transfer.

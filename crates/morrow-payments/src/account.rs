@@ -11,11 +11,11 @@ use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use morrow_client::VerifiedBlock;
 use morrow_crypto::{Digest, LabeledSigner, PublicKey};
-use morrow_types::{Network, Receipt, Transfer, TransferId, TransferRef};
+use morrow_types::{Network, Receipt, Transfer, TransferRef};
 use rayon::prelude::*;
 
 use crate::decision::Attempt;
-use crate::id::{SlotSchedule, Tag, TagKey};
+use crate::id::{SlotSchedule, TagKey};
 use crate::{ExternalSigner, MasterKey, Order, PaymentKey, PolicyViolation, Reference};
 
 /// For fewer, waking a thread costs more processor time than the signatures.
@@ -29,8 +29,6 @@ pub struct Account {
     pub network: Network,
     pub schedule: SlotSchedule,
     pub tag_key: TagKey,
-    /// Those of a local key after an import into a token.
-    token_ids: Option<(SlotSchedule, TagKey)>,
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
     signer: Signer,
@@ -56,11 +54,6 @@ impl Account {
         let key = key.into();
         let sender = key.get_public_key();
         let schedule = SlotSchedule::new(network, &sender);
-        let token_tag_key = match &key {
-            PaymentKey::Local(key) => Some(TagKey::from_imported_key(key)),
-            _ => None,
-        };
-        let token_ids = token_tag_key.map(|it| (schedule.bind_to_tag_key(&it), it));
         let (tag_key, signer) = match key {
             PaymentKey::Local(key) => (
                 TagKey::new(&key),
@@ -75,7 +68,7 @@ impl Account {
             }
         };
         let schedule = match signer {
-            // The same key has other tags in a key file, so the ids from there must count as unknown.
+            // A token with other nonces derives other tags from the same key, so its ids must count as unknown.
             Signer::External(_) => schedule.bind_to_tag_key(&tag_key),
             _ => schedule,
         };
@@ -84,7 +77,6 @@ impl Account {
             network: *network,
             schedule,
             tag_key,
-            token_ids,
             signer,
             requires_generation: AtomicBool::new(false),
             in_flight: Mutex::default(),
@@ -103,16 +95,6 @@ impl Account {
 
     pub fn is_external(&self) -> bool {
         matches!(self.signer, Signer::External(_))
-    }
-
-    /// Returns whether `id` has the time of one that a token derives from this local key.
-    pub fn is_token_id(&self, id: &TransferId) -> bool {
-        (self.token_ids.as_ref()).is_some_and(|(schedule, _)| schedule.is_derived(id))
-    }
-
-    /// Returns the tag under which a token with this local key pays `reference`.
-    pub fn derive_token_tag(&self, reference: &Reference) -> Option<Tag> {
-        Some(self.token_ids.as_ref()?.1.derive_spelling_tag(reference))
     }
 
     pub fn check_account(&self, reference: &Reference) -> Result<(), PolicyViolation> {

@@ -1,9 +1,7 @@
 //! Derives the id of a reference in each slot.
 
 use anyhow::{Result, ensure};
-use morrow_crypto::{
-    Digest, PublicKey, Signature, SignedMessage, SigningKey, hash_parts, verify_signature,
-};
+use morrow_crypto::{Digest, PublicKey, SignedMessage, SigningKey, hash_parts, verify_signature};
 use morrow_types::{MAX_ID_LEAD_MS, Network, TransferId};
 use zeroize::Zeroizing;
 
@@ -24,11 +22,6 @@ impl TagKey {
         Self(hash_parts(&[TAG_KEY_DOMAIN, &*seed]).0.into())
     }
 
-    /// Returns what [`Self::from_signer`] returns for a token that holds `key`.
-    pub fn from_imported_key(key: &SigningKey) -> Self {
-        Self::from_signature(key.sign(TAG_KEY_DOMAIN))
-    }
-
     /// Every copy of the key gets the same signature, so no further secret must be shared.
     pub fn from_signer(signer: &dyn ExternalSigner) -> Result<Self> {
         let (key, message) = (signer.get_public_key(), TAG_KEY_DOMAIN);
@@ -41,11 +34,7 @@ impl TagKey {
             }) && signer.sign_message(message)? == signature,
             "the signatures of key {key} are invalid or not deterministic, so it cannot derive ids"
         );
-        Ok(Self::from_signature(signature))
-    }
-
-    fn from_signature(signature: Signature) -> Self {
-        Self(hash_parts(&[TAG_KEY_DOMAIN, &signature.0]).0.into())
+        Ok(Self(hash_parts(&[TAG_KEY_DOMAIN, &signature.0]).0.into()))
     }
 
     /// Lets a state file notice a token that signs differently with the same key.

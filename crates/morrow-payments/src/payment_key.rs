@@ -18,6 +18,9 @@ pub enum PaymentKey {
 }
 
 /// Makes the deterministic Ed25519 signatures of RFC 8032.
+///
+/// An implementation must refuse a key whose seed can exist outside it. A [`PaymentKey::Local`] with
+/// the same seed derives other ids, so the network would order a reference once for each of them.
 pub trait ExternalSigner: Send + Sync {
     /// Returns the key that verifies them.
     fn get_public_key(&self) -> PublicKey;

@@ -27,12 +27,6 @@ pub fn resolve_reference(engine: &mut Engine, reference: &Reference) -> Result<R
         return Ok((engine.get_entry(&tag)?)
             .map_or(Resolution::Unused(tag), |it| Resolution::Found(it, true)));
     }
-    if engine.summary.has_token_ids
-        && let Some(tag) = engine.account.derive_token_tag(reference)
-        && let Some(entry) = engine.get_entry(&tag)?
-    {
-        return Ok(Resolution::Found(entry, true));
-    }
     let normalized = reference.normalize();
     let shared_tag = engine.account.tag_key.derive_tag(&normalized);
     let mut shared = engine.get_entry(&shared_tag)?;

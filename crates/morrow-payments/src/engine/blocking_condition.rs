@@ -19,20 +19,15 @@ pub enum BlockingCondition {
     )]
     UnknownId(TransferId),
     #[error(
-        "this key has signed transfers outside its token or with --id, such as id {0}, and the token would pay their references again. If it was imported from a key file, create a new key in the token, with that file as its --predecessor. If they paid no reference, run `morrow reconcile --ignore-unknown-ids {0}`"
+        "the log has transfers of this key whose ids this token does not derive, such as id {0}. If another program or another model of token paid references with them, this token would pay those again. If they paid no reference that you could submit again, run `morrow reconcile --ignore-unknown-ids {0}`"
     )]
-    UsedOutsideToken(TransferId),
-    #[error(
-        "this key has paid from a PKCS#11 token, as with id {0}, and a reference that both send would be paid twice. Stop using the token, wait until blocks have been made for one slot, and run `morrow reconcile --ignore-unknown-ids {0}`"
-    )]
-    UsedInToken(TransferId),
+    UnknownTokenId(TransferId),
 }
 
 impl BlockingCondition {
     pub fn from_unknown_id(account: &Account, id: TransferId) -> Self {
         match account.is_external() {
-            true => Self::UsedOutsideToken(id),
-            false if account.is_token_id(&id) => Self::UsedInToken(id),
+            true => Self::UnknownTokenId(id),
             false => Self::UnknownId(id),
         }
     }

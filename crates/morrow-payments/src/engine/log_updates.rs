@@ -118,11 +118,11 @@ impl Engine {
         }
         let (id, entry) = (settlement.id, self.find_entry_by_id(settlement.id)?);
         if entry.is_none() && !self.account.schedule.is_derived(&id) {
-            self.record_unknown_id(id);
-            if !self.account.is_token_id(&id) {
-                return Ok(false);
+            let mut interrupted_ids = self.summary.interrupted_payments.values();
+            if !interrupted_ids.any(|bytes| bytes == id.as_bytes()) {
+                self.get_cursor().unknown_id.get_or_insert(*id.as_bytes());
             }
-            self.summary.has_token_ids = true;
+            return Ok(false);
         }
         let payment = Payment::from(receipt.transfer.to_ref());
         let digest = payment.compute_digest(&id);
@@ -173,16 +173,6 @@ impl Engine {
         Ok(is_new)
     }
 
-    fn record_unknown_id(&mut self, id: TransferId) {
-        let mut interrupted_ids = self.summary.interrupted_payments.values();
-        if !interrupted_ids.any(|it| it == id.as_bytes()) && self.get_cursor().unknown_id.is_none()
-        {
-            self.get_cursor().unknown_id = Some(*id.as_bytes());
-            // Only the first id counts, because some of many random ones have a token's time by chance.
-            self.summary.may_lack_random_ids |= self.account.is_token_id(&id);
-        }
-    }
-
     /// Returns whether `receipt` adds nothing to `entry`, which has its settlement.
     fn is_complete(&self, entry: &Entry, receipt: &Receipt) -> bool {
         let (account, transfer) = (&self.account, receipt.transfer.to_ref());
@@ -223,7 +213,7 @@ impl Engine {
 
     /// Returns the entry of the reference that `id` pays.
     fn find_entry_by_id(&mut self, id: TransferId) -> Result<Option<Entry>> {
-        if (self.account.schedule.is_derived(&id) || self.account.is_token_id(&id))
+        if self.account.schedule.is_derived(&id)
             && let Some(entry) = self.get_entry(&get_tag(&id))?
         {
             return Ok(Some(entry));

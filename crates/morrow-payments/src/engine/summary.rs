@@ -42,8 +42,6 @@ pub struct Summary {
     pub interrupted_payments: BTreeMap<[u8; 12], [u8; 16]>,
     /// Whether any entry stems from format 1 or 2.
     pub has_random_ids: bool,
-    /// Whether any entry may be the payment of a token that holds this local key.
-    pub has_token_ids: bool,
     /// Earlier rows are forgotten.
     pub first_row_id: u64,
     pub next_row_id: u64,
@@ -219,7 +217,6 @@ impl Summary {
         Self {
             sender,
             has_random_ids: false,
-            has_token_ids: false,
             first_row_id: 1,
             next_row_id: 1,
             reference_window_ms: None,

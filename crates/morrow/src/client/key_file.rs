@@ -114,14 +114,9 @@ pub enum Secret {
 }
 
 impl Secret {
-    pub fn from_token(uri: &str, is_import_allowed: bool) -> Result<Self> {
-        let signer = TokenSigner::open(uri)?;
-        ensure!(
-            is_import_allowed || signer.has_generated_key()?,
-            "the key was not generated in this token, and a key file with its seed would derive other ids. Generate a key in the token, with any earlier key file as its --predecessor. If no key file with this seed will pay, pass --allow-imported-key"
-        );
+    pub fn from_token(uri: &str) -> Result<Self> {
         Ok(Self::Token {
-            public_key: signer.get_public_key(),
+            public_key: TokenSigner::open(uri)?.get_public_key(),
             uri: uri.to_owned(),
         })
     }

@@ -39,13 +39,10 @@ pub struct Arguments {
     /// Create a master key, which derives an account from each name
     #[arg(long)]
     accounts: bool,
-    /// Name an existing Ed25519 key in a token instead, as in
+    /// Name an Ed25519 key that a token has generated as non-extractable, as in
     /// pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY&pin-source=FILE
     #[arg(long, value_name = "URI", conflicts_with = "accounts")]
     pkcs11: Option<String>,
-    /// Accept a key that the token has not generated. You confirm that no key file with its seed will pay
-    #[arg(long, requires = "pkcs11")]
-    allow_imported_key: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -157,7 +154,7 @@ impl Arguments {
         retiring_keys: &mut Vec<RetiringKey>,
     ) -> Result<AccountKey> {
         let secret = match &self.pkcs11 {
-            Some(uri) => Secret::from_token(uri, self.allow_imported_key)?,
+            Some(uri) => Secret::from_token(uri)?,
             None if self.accounts => Secret::Master(SigningKey::from_seed(rand::random())),
             None => Secret::Local(SigningKey::from_seed(rand::random())),
         };

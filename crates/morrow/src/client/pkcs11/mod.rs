@@ -53,19 +53,13 @@ impl TokenSigner {
             pool: Mutex::default(),
         };
         let (session, private_key) = signer.take_session()?;
+        check_key_origin(&session, private_key)?;
         signer.public_key = signer.read_public_key(&session)?;
         signer
             .lock_pool()
             .idle_sessions
             .push((session, private_key));
         Ok(signer)
-    }
-
-    /// Returns whether this token has generated the key, so that no key file has its seed.
-    pub fn has_generated_key(&self) -> Result<bool> {
-        let (session, private_key) = self.take_session()?;
-        let attributes = session.get_attributes(private_key, &[AttributeType::Local])?;
-        Ok(attributes == [Attribute::Local(true)])
     }
 
     fn lock_pool(&self) -> MutexGuard<'_, Pool> {
@@ -81,11 +75,12 @@ impl TokenSigner {
             || format!("token {label:?} has refused the PIN; correct it and start again");
         ensure!(!pool.is_pin_refused, describe_refusal());
         let mut slots = self.module.get_slots_with_token()?;
-        slots
-            .retain(|slot| (self.module.get_token_info(*slot)).is_ok_and(|it| it.label() == label));
+        slots.retain(|slot| {
+            (self.module.get_token_info(*slot)).is_ok_and(|info| self.uri.matches_token(&info))
+        });
         let [slot] = slots[..] else {
             bail!(
-                "{} tokens have the label {label:?}, expected 1",
+                "{} tokens have the label {label:?} and the URI's model, manufacturer and serial, expected 1",
                 slots.len()
             );
         };
@@ -132,6 +127,22 @@ impl TokenSigner {
             _ => bail!("the token does not provide the public key"),
         }
     }
+}
+
+/// Fails unless the seed of `private_key` has never been outside the token, so that no key file has it.
+fn check_key_origin(session: &Session, private_key: ObjectHandle) -> Result<()> {
+    let types = [AttributeType::Local, AttributeType::NeverExtractable];
+    let attributes = session.get_attributes(private_key, &types)?;
+    for (expected, name) in [
+        (Attribute::Local(true), "CKA_LOCAL"),
+        (Attribute::NeverExtractable(true), "CKA_NEVER_EXTRACTABLE"),
+    ] {
+        ensure!(
+            attributes.contains(&expected),
+            "the key lacks {name}, so a key file can have its seed, and each of them would pay a reference once. Generate a non-extractable key in the token, and name any earlier key file as its --predecessor"
+        );
+    }
+    Ok(())
 }
 
 impl ExternalSigner for TokenSigner {

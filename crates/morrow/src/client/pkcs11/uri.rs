@@ -5,10 +5,14 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
+use cryptoki::slot::TokenInfo;
 use percent_encoding::percent_decode_str;
 
-const ATTRIBUTES: [&str; 8] = [
+const ATTRIBUTES: [&str; 11] = [
     "token",
+    "model",
+    "manufacturer",
+    "serial",
     "object",
     "id",
     "type",
@@ -24,9 +28,25 @@ pub struct KeyUri {
     pub module_path: PathBuf,
     pub pin_path: PathBuf,
     pub token_label: String,
+    token_model: Option<Vec<u8>>,
+    token_manufacturer: Option<Vec<u8>>,
+    token_serial: Option<Vec<u8>>,
     pub object_label: Option<Vec<u8>>,
     pub object_id: Option<Vec<u8>>,
     pub session_count: usize,
+}
+
+impl KeyUri {
+    /// An attribute that the URI omits matches every token.
+    pub fn matches_token(&self, token: &TokenInfo) -> bool {
+        let is_match = |expected: &Option<Vec<u8>>, actual: &str| {
+            expected.as_ref().is_none_or(|it| it == actual.as_bytes())
+        };
+        token.label() == self.token_label
+            && is_match(&self.token_model, token.model())
+            && is_match(&self.token_manufacturer, token.manufacturer_id())
+            && is_match(&self.token_serial, token.serial_number())
+    }
 }
 
 /// No error quotes a value, because the text may have a PIN.
@@ -38,7 +58,7 @@ impl FromStr for KeyUri {
         let mut values = BTreeMap::new();
         for pair in pairs.split([';', '?', '&']) {
             let (name, value) = (pair.split_once('=').filter(|(name, _)| ATTRIBUTES.contains(name)))
-                .context("the URI may have only token, object, id, type, module-path, pin-source and x-sessions")?;
+                .context("the URI may have only token, model, manufacturer, serial, object, id, type, module-path, pin-source and x-sessions")?;
             let previous = values.insert(name, Vec::from_iter(percent_decode_str(value)));
             ensure!(previous.is_none(), "the URI has {name} twice");
         }
@@ -67,6 +87,9 @@ impl FromStr for KeyUri {
             module_path: get_path("module-path")?,
             pin_path: get_path("pin-source")?,
             token_label: get_text("token")?.to_owned(),
+            token_model: values.get("model").cloned(),
+            token_manufacturer: values.get("manufacturer").cloned(),
+            token_serial: values.get("serial").cloned(),
             object_label: values.get("object").cloned(),
             object_id: values.get("id").cloned(),
             session_count: (session_count.filter(|it| (1..=MAX_SESSION_COUNT).contains(it)))

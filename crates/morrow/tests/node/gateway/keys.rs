@@ -1,4 +1,4 @@
-//! Derived accounts, and keys in a PKCS#11 token. The latter need SoftHSM.
+//! Derived accounts, and keys in a PKCS#11 token. The latter need SoftHSM, `pkcs11-tool` and `p11tool`.
 
 use morrow_client::get_unix_ms;
 use morrow_payments::Timestamp;
@@ -98,7 +98,16 @@ impl<'a> Token<'a> {
         Self(network)
     }
 
-    /// Imports the seed of `account`, and returns the command that names it in the key file `LABEL.key`.
+    /// Generates a key with the `flags` of `pkcs11-tool`, and returns its URI.
+    fn generate_key(&self, label: &str, flags: &str) -> String {
+        self.0.run_script(&format!(
+            "SOFTHSM2_CONF=softhsm.conf pkcs11-tool --module {SOFTHSM_MODULE} --token-label bank --pin 1234 \
+                 --keypairgen --key-type EC:edwards25519 --label '{label} key' {flags}"
+        ));
+        self.read_key_uri(label)
+    }
+
+    /// Imports the seed of `account`, and returns its URI.
     fn import_key(&self, account: &Account, label: &str) -> String {
         let key_file = self.0.read_file(&format!("{}.key", account.name));
         let key_file: Value = serde_json::from_slice(&key_file).unwrap();
@@ -109,8 +118,18 @@ impl<'a> Token<'a> {
              SOFTHSM2_CONF=softhsm.conf softhsm2-util --import key.pem --token bank --label '{label} key' --id {} --pin 1234",
             hex::encode(label)
         ));
+        self.read_key_uri(label)
+    }
+
+    /// Returns what `p11tool` prints for the key, with the module and the PIN's file.
+    fn read_key_uri(&self, label: &str) -> String {
+        self.0.run_script(&format!(
+            "SOFTHSM2_CONF=softhsm.conf GNUTLS_PIN=1234 p11tool --provider {SOFTHSM_MODULE} --login \
+                 --list-privkeys --only-urls 'pkcs11:token=bank;object={label}%20key' > uri"
+        ));
         format!(
-            "keygen --output {label}.key --allow-imported-key --pkcs11 pkcs11:token=bank;object={label}%20key?module-path={SOFTHSM_MODULE}&pin-source={}/pin",
+            "{}?module-path={SOFTHSM_MODULE}&pin-source={}/pin",
+            str::from_utf8(&self.0.read_file("uri")).unwrap().trim(),
             self.0.directory.path().display()
         )
     }
@@ -119,6 +138,16 @@ impl<'a> Token<'a> {
         let mut command = self.0.create_client_command(&format!("{line} --json"));
         let config_path = self.0.directory.path().join("softhsm.conf");
         command.env("SOFTHSM2_CONF", config_path).output().unwrap()
+    }
+
+    /// Runs `keygen_command`, which writes `NAME.key`.
+    fn create_account(&self, name: &str, keygen_command: &str) -> Account {
+        let key = self.run_json(keygen_command);
+        Account {
+            name: name.to_owned(),
+            key: key[0]["public_key"].as_str().unwrap().parse().unwrap(),
+            state_path: self.0.directory.path().join(format!("{name}.key.state")),
+        }
     }
 
     #[track_caller]
@@ -130,49 +159,67 @@ impl<'a> Token<'a> {
 }
 
 #[test]
-fn key_file_repeats_no_payment_of_a_token_with_its_seed() {
+fn token_pays_with_no_key_whose_seed_a_key_file_can_have() {
     let network = TestNetwork::start(&[]);
     let (token, account) = (Token::create(&network), Account::generate(&network, "bank"));
-    token.run_json(&token.import_key(&account, "imported"));
+    let imported_uri = token.import_key(&account, "imported");
+    let extractable_uri = token.generate_key("extractable", "--extractable");
+    for (uri, expected) in [
+        (&imported_uri, "lacks CKA_LOCAL"),
+        (&extractable_uri, "lacks CKA_NEVER_EXTRACTABLE"),
+    ] {
+        let output = token.run_client(&format!("keygen --output token.key --pkcs11 {uri}"));
+        assert_failure(&output, 1, expected);
+    }
+    // A key file that `keygen` has not written is refused too, before any payment is in the log.
+    let key_file =
+        json!({ "format_version": 2, "public_key": account.key, "pkcs11_uri": imported_uri });
+    network.run_script("cp -p bank.key token.key; cp -p bank.key.state token.key.state");
+    network.write_file("token.key", key_file.to_string());
     let command = account.format_single("r1", 1);
-    let original = token.run_json(&command.replace("bank.key", "imported.key"));
-    let output = network.run_client(&command);
+    let output = token.run_client(&command.replace("bank.key", "token.key"));
+    assert_failure(&output, 1, "lacks CKA_LOCAL");
+    network.run_json(&command);
     account.assert_paid(&network, [1]);
-    assert!(output.status.success(), "{output:?}");
-    let flag = format!(
-        "--ignore-unknown-ids {}",
-        original[0]["id"].as_str().unwrap()
+}
+
+#[test]
+fn token_stops_at_a_transfer_whose_id_it_does_not_derive() {
+    let network = TestNetwork::start(&[]);
+    let token = Token::create(&network);
+    let uri = token.generate_key("bank", "");
+    let account = token.create_account("bank", &format!("keygen --output bank.key --pkcs11 {uri}"));
+    let (command, id) = (
+        account.format_single("r1", 1),
+        TransferId::new(get_unix_ms(), &[0; 10]),
     );
-    assert_failure(
-        &network.run_client(&account.format_single("r2", 2)),
-        1,
-        &flag,
-    );
-    network.run_json(&account.format_command("reconcile", &flag));
-    assert_eq!(network.run_json(&command)[0]["id"], original[0]["id"]);
-    assert_failure(
-        &network.run_client(&account.format_single("r1", 5)),
-        1,
-        "other contents",
-    );
-    network.run_json(&account.write_rows(&network, 1..=2));
+    token.run_json(&command.replace("--reference r1", &format!("--id {id}")));
+    let flag = format!("--ignore-unknown-ids {id}");
+    assert_failure(&token.run_client(&command), 1, &flag);
+    token.run_json(&account.format_command("reconcile", &flag));
+    token.run_json(&account.format_single("r2", 2));
     account.assert_paid(&network, 1..=2);
 }
 
 #[test]
 fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
     let network = TestNetwork::start(&SHORT_LIFETIME);
-    let (directory, token) = (network.directory.path(), Token::create(&network));
+    let token = Token::create(&network);
     let old = Account::generate_before_slot_end(&network, "old");
     let old_command = old.write_rows(&network, 1..=300);
     network.run_json(&old.write_rows(&network, 1..=3));
-    let keygen = token.import_key(&Account::generate(&network, "unused"), "new");
+    let keygen = format!(
+        "keygen --output new.key --pkcs11 {}",
+        token.generate_key("new", "")
+    );
     for (text, replacement, expected) in [
         ("/pin", "/wrong-pin", "refused the PIN"),
         ("pin-source", "pin-value", "must not hold the PIN"),
         ("new%20key", "other", "matches 0"),
         ("token=bank", "token=other", "0 tokens"),
-        ("--allow-imported-key", "", "was not generated in"),
+        ("model=", "model=other", "0 tokens"),
+        ("manufacturer=", "manufacturer=other", "0 tokens"),
+        ("serial=", "serial=0", "0 tokens"),
     ] {
         assert_failure(
             &token.run_client(&keygen.replace(text, replacement)),
@@ -180,21 +227,14 @@ fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
             expected,
         );
     }
-    token.run_json(&token.import_key(&old, "imported"));
-    let command = old
-        .format_single("r1", 1)
-        .replace(&format!("{}.key", old.name), "imported.key");
-    assert_failure(&token.run_client(&command), 1, "outside its token");
-    let key = token.run_json(&format!(
-        "{keygen} --genesis genesis.json --predecessor {}.key --cutover {}",
-        old.name,
-        Timestamp(get_unix_ms())
-    ));
-    let new = Account {
-        name: "new".to_owned(),
-        key: key[0]["public_key"].as_str().unwrap().parse().unwrap(),
-        state_path: directory.join("new.key.state"),
-    };
+    let new = token.create_account(
+        "new",
+        &format!(
+            "{keygen} --genesis genesis.json --predecessor {}.key --cutover {}",
+            old.name,
+            Timestamp(get_unix_ms())
+        ),
+    );
     let (backup, command) = (
         new.read_state(),
         old_command.replace(&format!("{}.key", old.name), "new.key"),
