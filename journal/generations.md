@@ -23,7 +23,7 @@ Abandoned certificates stayed valid, so validators, clients, observers and payer
 | A counter as the id | Two restores of one backup choose the same number. |
 | A new transfer domain too | The stored bytes of a kept payment become invalid, which invites a second payment. |
 | Readers accept a generation automatically | Ledgers continue on withdrawn postings, and old admin keys can erase history. |
-| **A signed document whose hash is the signing domain** | Chosen. [The manual](../docs/operate/recovery.md#why-it-is-safe) lists its rules, each with the naive variant that the simulator breaks. |
+| **A signed document whose hash is the signing domain** | Chosen. [The manual](../crates/morrow-recovery/src/lib.rs) lists its rules, each with the naive variant that the simulator breaks. |
 
 The cost: moving more than f validators at once now needs the procedure, and every reader must install a file.
 The fault harness restarts its clients after `wipe-quorum`. Each repeats what was pending. Excusing those transfers instead left 4,200 of 4,500 without an outcome.

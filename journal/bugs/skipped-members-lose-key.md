@@ -12,7 +12,7 @@ first case, and so they do in the second. The honest members then know n - f - 1
 
 ## Fix
 
-Each dealing now also holds a [verifiable encryption](../../docs/operate/ceremony.md#cryptography) of every share. Before a member signs a transcript without somebody's approval, it verifies that
+Each dealing now also holds a [verifiable encryption](../../crates/morrow-dkg/src/lib.rs) of every share. Before a member signs a transcript without somebody's approval, it verifies that
 member's ciphertext in each dealing. If one is invalid, it publishes an accusation, which has the effect of the absent member's complaint.
 
 | Option | Result |

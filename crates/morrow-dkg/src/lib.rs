@@ -19,6 +19,47 @@
 //!
 //! The crate does no IO. A [`MessageSet`] holds the messages that one party has received, and
 //! [`Participant::step`] returns the messages that a member owes. `docs/operate/ceremony.md` is the manual.
+//!
+//! # Guarantees
+//!
+//! With at most f dishonest members, whatever the channel does:
+//!
+//! - A roster yields at most one genesis, and no honest member is blamed.
+//! - The dishonest members learn neither the group secret nor an honest share.
+//! - Nobody knows the first leader before the key is decided.
+//! - Every honest member can then obtain its share, even if skipped.
+//!
+//! The ceremony completes if late, absent and dishonest members total at most f. A dishonest
+//! coordinator can waste two rounds, and a dishonest dealer one.
+//! The last dealer can bias the key, which does not help to predict or forge signatures. The design
+//! has had no external audit.
+//!
+//! # Cryptography
+//!
+//! The protocol is Joint-Feldman over BLS12-381, with exactly `quorum` coefficients per dealer,
+//! never written to disk. A dealing commits in G2 for the group key and in G1 for the public
+//! shares, under one Schnorr proof.
+//! Each file is signed with the ceremony id. `seed(0)` is the threshold signature over the
+//! transcript's digest, which covers the roster, the dealings and the key.
+//!
+//! Shares are encrypted with HPKE (X25519, HKDF-SHA256, ChaCha20-Poly1305). Each ceremony, dealer
+//! and member has its own key: a hash of the Diffie-Hellman point between the card and an ephemeral
+//! key whose secret the dealer proves it knows.
+//! A complaint publishes that point with a Chaum-Pedersen proof, and so opens only one share.
+//! Format version 1 lacks this separation, so it can only be verified.
+//!
+//! Before skipping a member, each signer checks that it can decrypt its shares, and otherwise
+//! writes an `accusation` against the dealer. The check uses a *verifiable encryption*, without
+//! which nobody can be skipped:
+//!
+//! 1. In each of 224 repetitions, the dealer draws a nonzero `r` and derives the mask `k = H(r X)`
+//!    for each card `X`.
+//! 2. A hash of every `r G` and `k G` selects 32 repetitions. The dealer publishes `share + k` for
+//!    those, and `r` for the others.
+//! 3. A verifier recomputes each `k G`, from `r` or from the member's public share.
+//!
+//! One true mask suffices to decrypt, so a cheater must predict the exact selection: a probability
+//! below 2^-128 per member and attempt.
 
 mod change_card;
 mod change_documents;

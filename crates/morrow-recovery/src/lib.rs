@@ -12,6 +12,38 @@
 //!
 //! The crate has no clock, randomness or file of its own, so `morrow recover` and the simulator run
 //! the same code. `docs/operate/recovery.md` is the manual.
+//!
+//! # Why it is safe
+//!
+//! | Rule | Reason | `--weaken` |
+//! |---|---|---|
+//! | A copied or restored vote log casts no vote until a quorum of intact peers has answered. | The original may have voted since. | `resume-copies` |
+//! | A height selects the only generation that can certify it. | Abandoned blocks have valid signatures. | `any-generation` |
+//! | An admin neither approves nor installs a generation below a block that its validator holds or can sequence. | Hostile members may be alone in having a certificate. Its voters include an honest member of every quorum. | `ignore-stored-votes` |
+//! | A prepared validator takes blocks and casts stored votes only up to a height that its admin has named or approved. | Hostile members could release lost blocks one at a time, to void each proposal. | `follow-after-prepare` |
+//! | Only a vote log that holds the member's nonce from the document starts intact. | A member that installs again after a loss could vote twice. The nonces also give two restores of one backup different ids. | `vote-log-at-install` |
+//! | The first block has the proposer's time, which approvers check. | Ids that abandoned blocks had expired must stay expired. | `reset-block-time` |
+//! | The first block is an empty handover, for which validators vote after installation. Its certificate elects the first leader. | The proposer can try many ids, but cannot compute that signature. | `known-first-seed` |
+//! | An archive has a prefix for each generation. | It would serve abandoned blocks. | `shared-archive-prefix` |
+//!
+//! Members sign their reports, because a proposer could otherwise hide a line with `ABANDONS`.
+//! Each generation of 150 members adds at least 170 KB to a validator's `genesis.json`, whose limit
+//! is 16 MiB.
+//!
+//! Transfers keep their signing domain, and the duplicate window carries over. So a retry of a kept
+//! transfer gets its receipt, and that of an abandoned one is ordered once.
+//!
+//! `morrow sim recover --count 100` checks these rules with two disasters in each seed, power cuts,
+//! partitions and f hostile members.
+//! `--weaken NAME` removes one rule, `--changes` adds changes of members, and `--archives` faulty
+//! object stores.
+//!
+//! # A log that release 0.4.0 or earlier has recovered
+//!
+//! Receipts that such a recovery abandoned still verify. Its first generation therefore records the
+//! heights, views and timestamps of each kept range, which approvers check against their blocks.
+//! Verifiers refuse all other old blocks. A bound is wider if its block is pruned or precedes the
+//! last 16 recoveries, and wrong clocks can defeat it.
 
 mod entry;
 mod error;

@@ -8,6 +8,7 @@ use crate::output::print_line;
 /// It creates DIR/genesis.json, DIR/nodes.json and one directory per validator, and never
 /// overwrites a file. A real network gets its keys from `morrow dkg`.
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("help/init.txt"))]
 pub struct Arguments {
     #[command(flatten)]
     network: NetworkArguments,

@@ -31,6 +31,7 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// has a durable block. After 15 s it skips up to f members whose validators are not prepared. If more
 /// are missing, it runs the joiners until that block.
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("../help/reconfigure_rehearse.txt"))]
 pub struct Arguments {
     /// The network directory, from `init` or `dkg rehearse`
     #[arg(long, value_name = "DIR")]

@@ -9,6 +9,7 @@ use crate::output::print_line;
 
 /// Encrypt this member's plaintext key files with the commands of the `sealing` table
 #[derive(clap::Args)]
+#[command(after_long_help = include_str!("../help/reconfigure_seal.txt"))]
 pub struct Arguments {
     /// The validator's configuration file
     #[arg(long, value_name = "FILE")]

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// What the hostile validators do between recoveries; see `morrow sim list`
     #[arg(long, value_name = "NAME")]
     behavior: Option<Behavior>,
-    /// Replace one rule with a naive one; docs/operate/recovery.md lists them
+    /// Replace one rule with a naive one; the documentation of `morrow-recovery` lists them
     #[arg(long, value_name = "NAME")]
     weaken: Option<RecoveryWeakening>,
 }
