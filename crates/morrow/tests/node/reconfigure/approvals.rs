@@ -59,3 +59,44 @@ fn ready_member_whose_validator_is_stopped_is_skipped_only_by_a_quorum() {
     network.run_members(2..3, &format!("{skip} 3"));
     network.read_output(&submit);
 }
+
+#[test]
+fn detached_signature_of_the_next_admin_key_makes_a_member_ready() {
+    let network = TestNetwork::start(&[]);
+    let admin_key = network.run_script(
+        "for name in hsm other; do openssl genpkey -algorithm ed25519 -out $name.pem; done
+         openssl pkey -in hsm.pem -pubout -outform DER | tail -c 32 | od -An -v -tx1 | tr -d ' \\n'",
+    );
+    // Returns `line` with the signature of its message by the key in `key_file`.
+    let sign_line = |line: &str, key_file: &str| {
+        network.run_members(3..4, &format!("{line} --write-message message.bin"));
+        network.run_script(&format!(
+            "openssl pkeyutl -sign -rawin -inkey {key_file} -in message.bin -out signature.bin"
+        ));
+        format!("{line} --signature signature.bin")
+    };
+    let card = "card --directory . --output {id}.json";
+    network.run_members(0..3, card);
+    let card = format!("{card} --admin-public-key {admin_key}");
+    network.run_members(3..4, &sign_line(&card, "hsm.pem"));
+    network
+        .read_output("reconfigure propose --directory . --channel hsm 0.json 1.json 2.json 3.json");
+    network.approve_change(0..4, "hsm");
+    network.complete_ceremony(0..4, "hsm");
+    network.run_members(0..4, "finish --channel hsm");
+
+    let (ready, submit) = (
+        "ready --channel hsm",
+        "reconfigure submit --directory . --channel hsm --wait 90",
+    );
+    network.run_members(0..3, ready);
+    network.assert_member_failure(
+        3,
+        &sign_line(ready, "other.pem"),
+        "is not that of admin key",
+    );
+    assert_failure(&network.run_client(submit), 1, "validator-3 (member 3)");
+    network.run_members(3..4, &sign_line(ready, "hsm.pem"));
+    let output = network.read_output(submit);
+    assert!(output.contains("Epoch 1 has a durable block."), "{output}");
+}
