@@ -1,6 +1,5 @@
 //! The operators' HTTP endpoints. They are read-only and have no authentication.
 
-mod client;
 mod problem_log;
 mod report;
 
@@ -18,7 +17,6 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 
-pub use self::client::fetch_status_report;
 pub use self::report::Reporter;
 use crate::listener::accept_connections;
 use crate::metrics::ListenerMetrics;
