@@ -1,4 +1,4 @@
-//! Real validators cross epoch boundaries. A dealer stands in for the resharing.
+//! Real validators cross epoch boundaries. A dealer stands in for the key ceremony.
 
 use std::collections::BTreeSet;
 use std::fs;

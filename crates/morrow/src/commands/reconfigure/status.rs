@@ -10,6 +10,8 @@ use crate::client::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
 
 /// Say in plain words what each pending change does, how far it is, and who is missing
+///
+/// The stages are `approvals`, `resharing` (the key ceremony), `readiness` and `submitted`.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory of a change that travels in files

@@ -90,7 +90,7 @@ async fn assert_refusal(connector: &Connector, expected: &str) {
     assert!(error.contains(expected), "{error}");
 }
 
-/// Completes the resharing in which member 4 replaces member 3, and starts member 4.
+/// Completes the key ceremony in which member 4 replaces member 3, and starts member 4.
 fn prepare_replacement(network: &mut TestNetwork) {
     network.write_file("joiners", "127.0.0.1\n");
     network.read_output(

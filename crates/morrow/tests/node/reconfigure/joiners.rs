@@ -16,8 +16,8 @@ fn start_network_with_joiner() -> TestNetwork {
     network
 }
 
-/// Completes the resharing of a change in which the joiner replaces member 0, without member 0.
-fn reshare_to_joiner(network: &TestNetwork, channel: &str) {
+/// Completes the key ceremony of a change in which the joiner replaces member 0, without member 0.
+fn complete_ceremony_with_joiner(network: &TestNetwork, channel: &str) {
     approve_joiner(network, channel);
     network.complete_ceremony(1..5, channel);
 }
@@ -46,7 +46,7 @@ fn activate_change(network: &mut TestNetwork, channel: &str) {
 fn joiner_gets_a_vote_log_on_a_new_volume_and_the_address_of_a_departing_member() {
     let network = start_network_with_joiner();
     network.run_script("mkdir -p validator-4/data/lost+found");
-    reshare_to_joiner(&network, "change");
+    complete_ceremony_with_joiner(&network, "change");
     network.run_members(4..5, "finish --channel change");
     assert!(network.get_path(JOINER, "data/votes.log").exists());
     let config = Config::load(&network.get_path(JOINER, "config.toml")).unwrap();
@@ -64,7 +64,7 @@ fn joiner_gets_a_vote_log_on_a_new_volume_and_the_address_of_a_departing_member(
 #[test]
 fn restored_joiner_gets_no_empty_vote_log() {
     let mut network = start_network_with_joiner();
-    reshare_to_joiner(&network, "change");
+    complete_ceremony_with_joiner(&network, "change");
     network.run_script("cp -Rp validator-4 backup");
     activate_change(&mut network, "change");
     network.stop_validator(JOINER, Signal::KILL);
@@ -96,9 +96,9 @@ fn restored_joiner_gets_no_empty_vote_log() {
 #[test]
 fn joiner_writes_a_new_card_after_a_failed_attempt() {
     let mut network = start_network_with_joiner();
-    reshare_to_joiner(&network, "failed");
+    complete_ceremony_with_joiner(&network, "failed");
     network.run_members(1..5, "finish --channel failed");
-    reshare_to_joiner(&network, "retry");
+    complete_ceremony_with_joiner(&network, "retry");
     activate_change(&mut network, "retry");
     (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
 }

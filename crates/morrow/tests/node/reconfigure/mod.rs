@@ -79,7 +79,7 @@ impl TestNetwork {
 
     fn complete_ceremony(&self, ids: Range<usize>, channel: &str) {
         let line = format!("step --channel {channel}");
-        wait_until("the resharing completes", || {
+        wait_until("the key ceremony completes", || {
             self.run_members(ids.clone(), &line).contains("Complete")
         });
     }

@@ -1,4 +1,4 @@
-//! Members that lose their keys or miss a resharing.
+//! Members that lose their keys or miss a key ceremony.
 
 use rustix::process::Signal;
 
@@ -13,7 +13,7 @@ async fn assert_last_member_votes(network: &mut TestNetwork) {
     network.submit_transfers(1, 0).await;
 }
 
-/// Completes the proposed resharing, and activates it with member 3 stopped before its `finish`.
+/// Completes the key ceremony, and activates it with member 3 stopped before its `finish`.
 fn activate_without_last_member(network: &mut TestNetwork, channel: &str) {
     network.approve_change(0..4, channel);
     network.complete_ceremony(0..4, channel);
@@ -41,7 +41,7 @@ async fn member_that_lost_its_disk_gets_a_new_identity_and_share() {
         .read_output("reconfigure propose --directory . --channel c 0.json 1.json 2.json 3.json");
     assert!(description.contains("Changes the identity key of validator-3 (member 3)"));
     network.approve_change(0..3, "c");
-    wait_until("the resharing completes", || {
+    wait_until("the key ceremony completes", || {
         network
             .run_members(0..4, "step --channel c")
             .contains("Complete")
