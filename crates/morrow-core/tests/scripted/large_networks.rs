@@ -61,6 +61,15 @@ fn reports_alone_convince_a_voter_that_holds_a_fork_or_nothing() {
 
 #[test]
 fn validator_with_a_fork_orders_the_batch_that_the_others_hold() {
+    assert_fork_holder_orders_tip(|tip, fork| vec![tip, fork]);
+}
+
+#[test]
+fn validator_with_a_fork_orders_the_batch_whose_echo_hostile_peers_withhold() {
+    assert_fork_holder_orders_tip(|_, fork| vec![fork]);
+}
+
+fn assert_fork_holder_orders_tip(list_hostile_echoes: fn(BatchId, BatchId) -> Vec<BatchId>) {
     let (mut cluster, hostile) = start_quorum(VALIDATOR_COUNT);
     let threshold = cluster
         .network
@@ -69,8 +78,9 @@ fn validator_with_a_fork_orders_the_batch_that_the_others_hold() {
     let tip = send_chain(&mut cluster, 1, 0..threshold - hostile.len());
     let transfer = cluster.create_transfer();
     let fork = create_batch(LANE, tip.index, std::slice::from_ref(&transfer));
+    let echoes = list_hostile_echoes(tip, fork.id);
     for from in hostile {
-        cluster.inject_to_all(from, create_report(&[tip, fork.id], &[tip, fork.id]));
+        cluster.inject_to_all(from, create_report(&[tip, fork.id], &echoes));
     }
     cluster.inject(LANE, TARGET, Message::Batch(fork));
     cluster.run_for(2_000);

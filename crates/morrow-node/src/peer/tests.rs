@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use morrow_core::{Input, PeerTable};
 use morrow_crypto::{Bls, Digest, SigningKey};
 use morrow_types::{
-    Batch, BatchId, Channel, Configuration, Envelope, Genesis, MemberId, Message, Parameters,
-    TransferFields, TransferId, TransferList, ValidatorIndex, View, encode,
+    Batch, BatchId, Channel, CompactStatements, Configuration, Envelope, Genesis, MemberId,
+    Message, Parameters, Report, TransferFields, TransferId, TransferList, ValidatorIndex, View,
+    encode,
 };
 use prometheus::IntCounter;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -525,6 +526,51 @@ async fn connect_endpoints(network: &TestNetwork) -> (Endpoint, Endpoint) {
         assert_eq!((sender.run_turn(), receiver.run_turn()), (vec![], vec![]));
     }
     (sender, receiver)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn echoes_are_exact_after_a_full_queue_has_dropped_reports() {
+    let (mut sender, mut receiver) = connect_endpoints(&TestNetwork::new(1)).await;
+    let create_report = |number: u64| {
+        let create_ids = |index: u64| {
+            let roots = (0..200).map(|lane| BatchId::create_root(ValidatorIndex(lane)));
+            Vec::from_iter(roots.map(|root| BatchId { index, ..root }))
+        };
+        let mut compact = CompactStatements::default();
+        for id in create_ids(number) {
+            compact.available.push_position(&id);
+            let checksum = compact.checksum.get_or_insert_default();
+            checksum.toggle_digest(&compact.key, &id.digest);
+        }
+        let report = Report {
+            number: Some(number),
+            held: create_ids(number + 1),
+            available: Vec::new(),
+            compact: Some(compact),
+        };
+        Envelope::new(0, Message::Report(Arc::new(report)))
+    };
+    let mut exchange_reports = |numbers: std::ops::Range<u64>| {
+        for number in numbers.clone() {
+            sender.mesh.send(Destination::All, &create_report(number));
+        }
+        sender.mesh.send(Destination::All, &create_ready(1));
+        let (mut inputs, deadline) = (Vec::new(), Instant::now() + TIMEOUT);
+        while (inputs.pop_if(|input| *input == (1, Some(create_ready(1))))).is_none() {
+            assert!(Instant::now() < deadline, "`Ready` did not arrive");
+            sender.run_turn();
+            inputs.extend(receiver.run_turn());
+        }
+        for (number, input) in numbers.zip(&inputs) {
+            assert!(
+                *input == (1, Some(create_report(number))),
+                "report {number} differs"
+            );
+        }
+        inputs.len()
+    };
+    assert!((100..200).contains(&exchange_reports(0..200)));
+    assert_eq!(exchange_reports(200..210), 10);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
