@@ -67,6 +67,15 @@ The last row ran with a defect in `withhold-votes`, which sent its heartbeat to 
 
 A second reading found that a restart withdrew a peer's reports but not its unmatched tags, which later counted as reports.
 
+## Ids that f + 1 peers name
+
+At first, an id became a candidate only through its owner, a proposal or f + 1 echoes. An available batch can have only 42 honest holders, so a validator
+that held a fork saw too few echoes if the hostile reporters withheld theirs. The test of that case had passed with whole ids, and was changed to include those echoes.
+
+Reports and echoes now count together toward the f + 1, and the test is back in its first form. One of those senders is honest, so the candidates stay bounded.
+The gain is small: hostile reporters can still send only tags, or nothing. Such a batch is then confirmed nowhere, so no cut must include it. The rule helps when
+their reports carry whole ids, as those of forks and snapshots do.
+
 ## Copies of control messages
 
 One lost segment started 60 s of copies. In one run on machines, a single copy arrived first at the median validator. Copies now stop after 8 s

@@ -1,8 +1,9 @@
 //! Finds the batches that the tags of peers report.
 //!
 //! A tag cannot name a batch, but only match a *candidate*: a batch whose id this validator has from
-//! its owner, from a proposal or from f + 1 echoes. A tag counts for every candidate that it matches,
-//! whichever arrives first. So no honest report is lost, and the thresholds allow for false matches.
+//! its owner, from a proposal or from the statements of f + 1 peers. A tag counts for every
+//! candidate that it matches, whichever arrives first. So no honest report is lost, and the thresholds
+//! allow for false matches.
 
 use morrow_crypto::Digest;
 use morrow_types::{BatchId, TagKey, ValidatorIndex, ValidatorSet};
