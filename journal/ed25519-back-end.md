@@ -88,3 +88,13 @@ equal, and `perf` put the hash at 12% of the time of the unchanged `check_sum`, 
 
 `--portable-arithmetic` lets an operator leave the vector code without rebuilding. The choice is fixed at the first use, because the
 back ends cannot read each other's key tables.
+
+## Final figures
+
+CPU µs per signature on an overloaded AMD EPYC (Zen 5), with senders drawn from a Zipf law over 10 million, from
+`cargo run --release -p morrow-crypto --example signatures`:
+
+| Batch size | 1 | 8 | 32 | 101 | 512 | 1,500 | 1,500, distinct senders |
+|---|---|---|---|---|---|---|---|
+| With IFMA | 41 | 9.5 | 3.8 | 2.5 | 1.7 | 1.5 | 2.0 |
+| Without | 41 | 27 | 20 | 18 | 15 | 13 | 16 |

@@ -62,3 +62,40 @@ A first trial of huge pages seemed to gain 20%. The process had turned them off,
 
 **Both targets are missed.** In one run without LTO, 150 validators made 2.6 views per CPU second, and took 4.3 s per simulated second at 20,000/s.
 The release build of 5e03e78 beside it made 4.8, and took 3.0 s. Not tried: prefetching, and running the sites on separate threads.
+
+## Every constant of the model
+
+**Time** advances in ticks of 0.1 ms. The events of one tick run in the order in which they were scheduled. Monotonic clocks do not drift.
+
+**A message** waits for its sender's bandwidth, and then takes half the round trip between the two sites, plus up to 1 ms of jitter. One message in a hundred
+takes up to 20 ms more. The receiver reads it at its next poll, which comes every 3 ms at 150 validators. Each pair of validators has a control and a
+bulk connection, and each connection keeps its order. Bulk frames wait for the node's own write pacer. Hostile validators reach each other with no delay.
+
+**Packet loss** is off by default. A lost packet delays its connection by 1.25 round trips. If it was the last packet of a message, nothing reveals the
+loss, so it costs a timeout of a round trip plus 200 ms. Control messages other than reports then also take the bulk connection, as they do in the node.
+TCP's congestion control is not modelled.
+
+**A receiver** has one link and one network thread, which handles both directions at 25 µs a packet and 1.8 µs a KiB. A message shares the packet that its connection
+still has queued. Up to 45 ms of bulk data can queue before other traffic. A longer backlog stays in the senders' sockets, as under TCP's flow control,
+and the connections that have data share the receiver equally. Clients' packets cost nothing.
+
+**A disk** has two logs, each with one sync at a time. A sync takes 0.25 to 0.75 ms, plus its data at 280 MB/s. Each disk also stalls for up to 30 ms about
+every 10 s. A vote waits for every sync that the storage code makes for it. Reads take no time.
+
+**A machine** has four cores, of which the host takes 20%. The consensus thread's outputs wait for its inputs, signatures and socket writes. Each job
+priority has its own pool of threads, and all but consensus jobs get only the core time that is left. `crates/morrow-sim/src/runtime/cost.rs` has the costs. Half of the
+machines take up to twice as long for everything, while hostile validators have free CPUs and disks. Wake-ups, metrics and logging cost nothing.
+
+**The host preempts** the network, consensus, worker and disk threads, each independently. A machine with the share s loses slots of 3 ms with probability s, and
+pauses for 39 ms with probability s² / 2. The share is 8% at the median and about 40% at the slowest of 150 machines. Half of its variance is drawn anew every 30 s.
+
+**Each honest bank** runs one production client at its own site, with no timeout. Client connections have no faults and no heartbeats.
+
+**Keys** are dealt from the seed, so the key ceremony is not simulated. The adversary holds its members' keys, and no honest validator's randomness.
+By default, a model curve replaces each group by a 61-bit field and each Ed25519 signature by a checksum, at the same virtual cost. The
+verification code above it is the production code, and all linear relations hold, so attacks with offsetting shares behave as on BLS. It is insecure, and only the simulator can select it.
+
+The model is [fitted](uneven-machines.md) to 150 real machines, and tends to be too slow. On 31 other machines, it predicted 11 of 16 medians within 15%, and the rest up to 32% too high.
+In two held-out attacks on 150, its rounds were 1 to 40% too slow, and its median latency 11 and 16%. `scripts/check-machine-model` repeats that comparison.
+The `saturate-lanes` scenario also sets `ingress_mbit_s` to 720, at which the slowest
+machine receives as little as the slowest real one did. The rates of delay spikes and disk stalls are assumptions.

@@ -178,3 +178,33 @@ the batches' sums 5,400, their pairings 2,300, late votes 5,100 and signing 1,70
 | Lagrange coefficients as small integers, in groups with a common factor | 51 additions per share | An estimated 48 to 53 | Not built. For 101 random signers of 150 they have 215 to 250 bits, or 145 to 160 in groups of 8, and each group needs its own doublings. |
 
 None of this could halve a view. Doing the work in fewer validators did more: see `one-machine.md`.
+
+## Final figures on two processors
+
+These are median CPU milliseconds for one notarize round of 150 validators, in each implementation's worst arrival order, with no offender known beforehand.
+Zen 5 is an overloaded AMD EPYC with IFMA, whose load adds up to 60%. Zen 3 is an idle one without IFMA.
+
+All 150 votes, of which K are invalid, by `morrow bench shares --invalid K` (one run on Zen 5, the worst of three on Zen 3):
+
+| Machine | K | Morrow | Each share alone, by `blst` | Ratio |
+|---|---|---|---|---|
+| Zen 5 | 0 | 5.1 | 352 | 69 |
+| Zen 5 | 1 | 19.2 | 309 | 16 |
+| Zen 5 | 49 | 21.3 | 216 | 10 |
+| Zen 3 | 0 | 11.4 | 279 | 24 |
+| Zen 3 | 1 | 58.1 | 277 | 4.8 |
+| Zen 3 | 49 | 61.2 | 246 | 4.0 |
+
+Stopping at the quorum, by `cargo run --release --manifest-path baseline/Cargo.toml -- --repetitions 5` (the lowest ratio of three runs):
+
+| Machine | K | Morrow | Commonware 2026.10.0 | Ratio |
+|---|---|---|---|---|
+| Zen 5 | 0 | 4.5 | 21.8 | 4.9 |
+| Zen 5 | 1 | 12.8 | 115 | 9.0 |
+| Zen 5 | 49 | 26.7 | 770 | 29 |
+| Zen 3 | 0 | 11.0 | 21.7 | 2.0 |
+| Zen 3 | 1 | 40.5 | 91 | 2.3 |
+| Zen 3 | 49 | 55.9 | 629 | 11 |
+
+Morrow checks the identity signatures and every share, while Commonware checks shares only if its result is wrong.
+A whole view takes 12 to 22 ms on Zen 5, and 28 to 29 ms on Zen 3. Loading a key set takes 0.3 s and 7.4 MB.

@@ -77,3 +77,32 @@ weights, so one objective ranks, and the best candidate for each other one survi
 `flood-kinds` has one builder per kind. Its test counts the tags that the decoder accepts, so a new kind fails it until it has a builder. A derived
 list of kinds would fail at compile time instead, but would add a dependency to the production types. Bulk kinds use the control channel's rate:
 49 peers at the bulk limit exceed any link, which says nothing about the cost of a message.
+
+## What the checks excuse
+
+Liveness is promised only after *stabilization*, which the simulator puts 30Δ after the last fault ends, or at time 0 without faults. The protocol's model
+only delays messages, but these faults lose them, so validators need that time to restart and to resend. The adversary's validators stay hostile throughout.
+
+`honest-leader-failed` excuses two kinds of view. Both still count toward `five-views`.
+
+- The view was overtaken: no honest validator voted nullify, every honest holder of its notarization voted finalize, and a later finalization covers its block.
+- The view was skipped for a valid reason: its leader's honest accusers and the hostile validators together are more than f. An accusation counts for
+  one term, and only if the accused turn was itself allowed to fail.
+
+Under packet loss, a retransmission can delay a message by more than Δ, which suspends the promise for that moment. A validator counts as delayed
+if a message from a proposer took longer than Δ, or if it had no quorum of timely senders. `honest-leader-failed`, `honest-proposer-listed` and `hostile-leadership`
+leave out a view only if its leader or the accuser was delayed, or if no timely quorum remained.
+
+Preemption can do the same. A machine is *late* if its preemptions would stretch one step of the protocol, with its longest link, beyond Δ. Only the seed
+decides that, so a slow validator cannot excuse itself. `honest-leader-failed` and `honest-proposer-listed` leave out a failed turn if its leader or accuser was late
+during it, or if no timely quorum remained, and `counters.preempted_turns` counts these. A sweep then repeats the run without preemption, where that excuse does not exist.
+
+A handover to a new epoch is no fault, so P4 applies from that epoch's first view. Only the two views that are in progress when the
+first validator leaves the old epoch need not finalize. A member that gets its share after the handover is a fault until then.
+
+A validator that restarts from a backup without `--recover` cannot know which votes it has forgotten, unless a peer's answer tells it. It then
+counts toward f, and is exempt from `conflicting-votes` and `honest-blamed`. A validator that knows of its loss is not exempt,
+unless it stops again before it has synced that knowledge.
+
+`early-expiry` allows a margin of `clock_skew_ms`. With clock faults, it adds the largest step that block time follows. If more than f validators are hostile
+or have started under clocks that are ahead, it also adds the largest such lead. [Clocks](../docs/operate/clocks.md#limits) explains that limit.

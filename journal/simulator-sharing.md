@@ -48,3 +48,19 @@ The tests of the guard's rules stopped finding failures once validators had skip
 run without either, since their links are already near Δ. The lane invariants are checked from records, messages and statuses.
 `withhold-scarce` did not make f + 1 reports fail the holder count, so its scenario drops batches on the links. Unlimited reports
 delayed a vote at 16 validators on links of 3 Mbit/s, and not at 5.
+
+## The levels and their costs
+
+| `sharing` | What exists once for all validators |
+|---|---|
+| `"none"` | Only messages in flight |
+| `"jobs"` | Also hashed and decoded batches, signature checks, block bodies and the duplicate window. A result is reused only for an equal input, so a validator that diverges gets its own. |
+| `"blocks"` | Also the stored blocks of the processes that no fault restarts. Each sees only the heights that it has synced. Their batch writes take virtual time and are not stored. |
+
+The default is `"blocks"` from 50 validators or 5,000 transfers a second, and `"jobs"` below. A test holds `"blocks"` to the
+trace hashes of `"none"`. With retention, the shared store prunes at other moments than a private one.
+
+The shared blocks are in unlinked files under `TMPDIR`, which grow by 4 MB per simulated second at 20,000 transfers a second
+unless `retention_ms` is set. Each process that a fault restarts keeps as much in memory, so long runs at that rate afford few of them.
+For that reason, a large or long `chaos` run whose adversary sends bulk data gets a lower `data_budget`, at which all disks together would receive at most 14 GB.
+The adversary's memos are zeros, which take no memory on a simulated disk.

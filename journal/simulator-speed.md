@@ -35,3 +35,18 @@ The table has user CPU seconds on an overloaded machine, where equal runs differ
 In the first three rows the binaries ran side by side, and the gain is 14 to 20% by medians. Rows marked * ran in turn, at commit efe2426 with the profile of an earlier commit. The two large ones show no gain.
 
 Both targets are missed, and 0.2.0 is still faster at 150 validators. A factor of two would need fewer messages, or several threads for one run. Threads would not help a sweep, which already uses every core.
+
+## Results
+
+The table has the profile-guided build at commit efe2426, with the model curve, on one core of an AMD EPYC. Each command ran three times. The machine's other cores were overloaded, which
+matters because large runs wait mostly for memory. A view is one simulated second.
+
+| Command, after `morrow sim run --scenario honest` | Views per CPU second | Peak memory |
+|---|---|---|
+| `--validators 4 --views 3000` | 2,140, 1,920, 2,210 | 50 MiB |
+| `--validators 150 --views 40` | 4.0, 4.7, 3.3 | 226 MiB |
+| `--validators 150 --views 12 --rate 20000` | 0.30, 0.29, 0.31 | 557 MiB |
+
+The targets for the last two rows are 10 and 0.5, and both are missed.
+An attack that shortens the block interval makes four views a second, and takes 0.5 to 0.7 s of CPU time for each simulated second at 150 validators and a light load.
+At 20,000 transfers a second, the duplicate window and the checkers grow for 15 minutes; a run held 1.1 GiB after 13.

@@ -1,4 +1,4 @@
-//! The six invariants of the lanes, which `docs/internals/protocol.md` states.
+//! The six invariants of the lanes, which `docs/internals/lanes.md` states.
 
 mod budgets;
 mod holders;

@@ -1,7 +1,7 @@
-# Known faults
+# Tests for the faults that have broken BFT systems
 
 Each fault below has broken this or another BFT system, so it has a test. Run one with `cargo test --workspace NAME`.
-The word before a test names its crate: `morrow` runs real processes, `sim` uses the [simulator](simulator.md), and `core` scripts single messages.
+The word before a test names its crate: `morrow` runs real processes, `sim` uses the [simulator](../docs/internals/simulator.md), and `core` scripts single messages.
 
 ## Signatures
 
@@ -36,11 +36,11 @@ The word before a test names its crate: `morrow` runs real processes, `sim` uses
 
 ## Clocks, silent failures and signals
 
-`.ci/check-faults` also runs these under load, as [harness faults](fault-harness.md#local-faults), with slow disks and links.
+`.ci/check-faults` also runs these under load, as [harness faults](../harness/README.md#local-faults), with slow disks and links.
 
 | Fault | Outcome | Tests |
 |---|---|---|
-| A quorum's clocks step ahead or back, while running or across a restart | Nothing is pruned early, and payments resume within a minute. Ids expire early only after a [start under clocks that are ahead](../operate/clocks.md#limits). | morrow `clocks_a_year_ahead_expire_and_prune_nothing` |
+| A quorum's clocks step ahead or back, while running or across a restart | Nothing is pruned early, and payments resume within a minute. Ids expire early only after a [start under clocks that are ahead](../docs/operate/clocks.md#limits). | morrow `clocks_a_year_ahead_expire_and_prune_nothing` |
 | A proxy discards the data of connections that stay open | They are replaced, and an isolated validator is neither ready nor voting | morrow `idle_connections_that_a_proxy_discards_are_replaced` |
 | Links break in one direction or both, and one validator still reaches all | Payments continue through it. A relay that drops, stalls or slows is replaced. | morrow `broken_link_is_relayed_until_it_is_repaired`, `relay_that_slows_its_tunnels_is_replaced` |
 | Every sync blocks, on one validator or on all | Their signals become false, and they recover without a restart | morrow `blocked_data_log_fails_every_signal_bounds_memory_and_recovers` |
@@ -57,7 +57,7 @@ The word before a test names its crate: `morrow` runs real processes, `sim` uses
 | 20 times the sustainable load | A retryable `busy`, flat memory, and views at their pace | `.ci/check-overload`; morrow `submissions_above_the_quota_are_busy_and_the_quota_is_returned` |
 | Each field of a vote, block, certificate or receipt is changed in turn | Refused | types `a_changed_vote_signer_or_network_is_refused`, `a_changed_block_is_refused`, `a_changed_certificate_is_refused`, `a_changed_receipt_is_refused`; core `proposal_with_any_wrong_field_gets_no_vote` |
 
-A block has no size limit of its own. It is bounded by the [limits on lanes](architecture.md#limits-in-the-core),
+A block has no size limit of its own. It is bounded by the [limits on lanes](../docs/internals/architecture.md#limits-in-the-core),
 and every message that carries a part of it has a limit.
 
 ## Transfers and readers
@@ -74,26 +74,3 @@ and every message that carries a part of it has a limit.
 |---|---|---|
 | 200 idle sockets and 1,000 aborted handshakes while 149 peers dial | The mesh completes, and counters return to their baseline | node `mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes`; morrow `idle_sockets_and_aborted_handshakes_do_not_keep_peers_out` |
 | One seed in fresh processes, in debug and release builds, on 1 and 8 cores, with a timer and a message due at one instant | Identical traces | morrow `trace_does_not_depend_on_the_core_count`; sim `trace_hashes_match_the_pinned_ones`, `a_timer_and_a_message_at_one_instant_keep_their_order`; `.ci/check-traces` |
-
-## Fuzzing
-
-```sh
-cargo install cargo-fuzz    # it also needs a nightly toolchain
-JOB_COUNT=4 fuzz/run 600    # seconds for each target; name targets to run only those
-```
-
-Targets run with AddressSanitizer and debug assertions, though `blst`'s assembly is not instrumented. An allocation of 9 MiB fails a target (65 MiB in `data_directory`, whose frames are larger).
-Random bytes rarely pass a signature or checksum, so most targets read their input as edits of a valid encoding.
-
-| Targets | Input |
-|---|---|
-| `message`, `vote`, `certificate`, `collector` | Peer messages and hostile shares |
-| `validator` | Sequences of peer messages, into a whole validator |
-| `api`, `gateway` | gRPC messages and gateway requests |
-| `proof`, `document` | Transfers, receipts, evidence and genesis |
-| `data_directory`, `archive` | Stored files |
-| `ceremony`, `change` | The messages and files of a change of members |
-| `share`, `signature`, `signature_batch` | Points and signatures, compared with `bls12_381` and `ed25519-consensus` |
-| `arithmetic` | The IFMA back end, compared with the portable one |
-
-Libraries parse TLS, HTTP/2, TOML and CSV, so these have no target.
