@@ -58,3 +58,24 @@ Simulated, with 150 validators, 1,000 transfers a second and five members replac
 A sweep at four validators (`interrupted-handover.toml`) stopped three of them just after the handover's block was durable, and before its epoch record was. The fourth was wiped.
 Only a newly durable block began a handover, and no peer could announce the new epoch. So the old epoch finalized views for ever, and sequenced nothing.
 I first suspected that run's undeclared rollback. A start now treats its latest stored block like a newly durable one.
+
+## Validators that are behind
+
+Every peer message names its epoch. A validator that sees a later one fetches and verifies the latest handover, and catches up. It is a follower until it has that epoch's share and protocol version.
+It also fetches the handovers between, because blocks hold only their digests. So `epochs.log` is not ordered by epoch.
+
+## Peer access
+
+Peers are authorized by identity key, because rival changes can assign member ids differently.
+
+| The identity is listed by | It may |
+|---|---|
+| The current epoch, or a pending change as a member's next identity | Take part |
+| A pending change, as a joiner | Read the log, fetch packages and claim to be prepared |
+| Only the previous epoch, under rule 9 | Read the log up to the handover |
+| Only the validator's own key files | Prove a later handover |
+
+The last row serves a validator whose known members have all left.
+A member that was removed while offline asks the peers that refuse it for a *departure notice*: the handover that removed it. A peer answers at most every 5 s, once a later block is durable. The member verifies the notice, and erases its secrets.
+
+After damage to `epochs.log`, a validator may not know who was removed. Until the handover arrives, it serves blocks to no peer, and admits only its own bank's [clients](../docs/operate/reconfiguration.md#the-clients-of-a-removed-member).

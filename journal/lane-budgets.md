@@ -82,3 +82,23 @@ Counting turns in transfers instead of bytes would only make the flood use small
 
 Those two figures had another cause, which `slow-validators.md` describes: turns were in fact counted in transfers. The argument still holds for
 49 clients that each imitate the busiest bank.
+
+## Limits in the core
+
+Past a limit, input is dropped or refused. Peers resend on a timer, and clients get a retryable `busy`.
+[Limits](../docs/reference/limits.md) lists the limits on connections and clients.
+
+| What | Limit |
+|---|---|
+| Votes | One per signer and kind, within 8 views of the current one or from 4 below to 64 above the durable height |
+| Certificates awaiting a check | 96 per peer, one check at a time. A forged one silences that peer's certificates for 30 s. |
+| Proposals for later views | One per peer |
+| Batch | 1 MiB of transfers |
+| A lane's batches, and the statements about them | See [lanes](../docs/internals/lanes.md#budgets) |
+| Submitted transfers that are in no batch | What the lane can send in 3Δ, and at most 32 MiB |
+| Forwarded shards whose batch has no slot yet | 256 MiB / n per peer, for 5Δ |
+| One peer's messages, and the answers to it | See [lanes](../docs/internals/lanes.md#the-budget-of-a-peer) |
+| Open batch requests | 32 per peer |
+| Blocks that are sequenced and not durable | 32 |
+| Parallel block downloads | 2 to 16, aiming at 192 MiB. Another 48 finished blocks, or 64 MiB, may wait for an earlier one. |
+| Duplicate window | 13 to 30 bytes per transfer of the last `transfer_lifetime_ms` |

@@ -60,3 +60,9 @@ The repeated header costs about 2%. The test stalls 1,000 readers and allows 400
 The block record is synced after the durability certificate, so a client can hold a receipt that storage cannot
 find yet. A lookup would have said "not yet known". Each lookup therefore waits until storage has reached the
 durable height at which it arrived, and the status is published before any receipt of that block leaves.
+
+## Polling
+
+One thread reads the control connections, runs the state machine and writes each peer once per turn. While messages
+arrive, it pauses between polls for 20 µs per validator, at most Δ / 32. A finished job or sync ends the pause, and a slow
+share job lengthens it up to four times.

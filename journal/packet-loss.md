@@ -73,3 +73,12 @@ A path that loses packets is therefore unprotected above about 70,000 transfers/
   2,481 with copies and trailers on bulk connections. On a machine without spare CPU time, expect no gain.
 - **Fewer packets on a healthy network.** About half of a vote's segments are bare acknowledgements. Turning `TCP_QUICKACK` off before each write should let them ride on the next vote, now that
   real delays separate the rounds. The hosts sent 4,485 segments a second against 4,572 with 1,500-byte packets, and 6,562 against 6,770 with large ones, which is within the noise. Removed.
+
+## The exact rules
+
+TCP needs over 200 ms to repair a lost vote, because no later packet reveals the loss. Every 2 s, a validator asks Linux whether
+each control connection has lost a packet. For the next 60 s, it then also sends that connection's messages on the same peer's bulk
+connection. The receiver takes whichever arrives first, once and in order. Copies stop 8 s after a loss, or 60 s if the peer says that one arrived first.
+
+Under heavy load the validators' own traffic causes the losses, and copies would add to it. So a peer gets none while its bulk connection carries over
+12 MiB/s / n in both directions, which an even load reaches at about 70,000 transfers a second.

@@ -75,3 +75,14 @@ The `verify` of 0.4.0 accepted a new receipt in generation 0, and refused those 
 | A quorum rolls back without a generation, and the replaced blocks are pruned. | An undeclared rollback counts toward f. The sender index and signed timestamps notice a lost last transfer. Wiped validators lack the timestamps, which is a [known issue](bugs/cursor-above-lost-blocks-pays-twice.md). |
 
 A reader also does not stop if a withdrawn handover has replaced so many admin keys that the document lacks a quorum of them. It then reports that the nodes are in another generation, and accepts none of their blocks.
+
+## The exact rule for claims
+
+`expired`, a listing's count and a height have no proof, so a client needs [signed claims](../docs/reference/formats.md#claims) from f + 1 current members.
+The claimants cannot decide which epoch is current, because hostile ones would name an old epoch with a smaller f.
+So the client asks every listed node for a status signed over a fresh nonce, and verifies each handover that they report. The result is `unknown` unless the latest epoch meets both conditions:
+
+| Condition | Reason |
+|---|---|
+| A quorum of its members signed that they are ready. | Each quorum has an honest member of the next epoch, which reports the handover or stops being ready within two block intervals + 30Δ. |
+| They are a quorum of the listed nodes, without observers and departed members. Over a third suffices once the others have answered, failed, been silent for 5 s, or recently taken over 1 s. | After several changes, a whole old quorum may be hostile or departed. |

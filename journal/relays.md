@@ -60,3 +60,15 @@ runs with relays, and 10 and 12 s in two runs of an earlier build. Relays were n
 ## What remains
 
 A relay that stalls holds one of the requester's permits for up to 10 s, and each peer can take three. At the lowest allowed limit on open files, 11 hostile peers can so delay a request for an honest one. With the full 512 permits they cannot.
+
+## The exact rules
+
+| Step | Rule | Reason |
+|---|---|---|
+| Detect | A control connection whose data has no reply is probed. It is *delayed* if nothing arrives for 2Δ + 250 ms more, which takes about 1 s in all. | The connection closes only after 3 s. It stays open while a relay is sought, in case it recovers. |
+| Find | Validators tell each other whom they reach directly. Only those that claim the peer are asked, in random order, one every 500 ms. | Nobody claims a validator that is down, so it causes no further requests. |
+| Open | The relay dials the peer's address from its own `peer.addresses`. The peer answers only while its consensus thread runs. The bulk connection follows the control connection. | A requester cannot direct it to any other address, and a stalled peer is no broken link. |
+| Replace | A probe follows all data in a tunnel. Above a round trip of 2Δ, another relay takes over if it is a quarter faster. None gets a second turn before the others. | A hostile relay can drop, stall or slow a tunnel. If every path is slow, a change gains nothing. |
+| Return | The direct address is dialed every 250 ms. After any change of route, the old connection still delivers for 3 s. | Neither a repair nor a short outage loses a vote. |
+
+Repeated changes of one connection's route wait for 1 s, doubling up to 64 s. [Limits](../docs/reference/limits.md#fixed-limits) has the relay's budgets. A path has at most one relay, and the simulator models none.

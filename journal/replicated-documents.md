@@ -56,3 +56,9 @@ The guess that 200 s would cover a change was wrong, so the script now loads the
 The ceremony has the lowest priority, so it mostly waited for a core. It finished in round 0, although it took five times that round's timeout, because timers exclude computing time.
 
 No run had 150 validators. The first ceremony's figures at that size are 30 MB and 33 s of CPU time for each member, and 446 s more to verify the shares of 49 skipped ones.
+
+## Limits and timeouts
+
+Each member has one record, one card and one proposal. After a quorum of approvals, it may publish 512 ceremony messages of 4 MiB in all. Those of the current group key are kept for skipped members.
+
+The ceremony's timeout is 8 s plus 0.5 s for each member. A round lasts 3 to 12 timeouts, and ends when a quorum requests the next.
