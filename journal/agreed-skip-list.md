@@ -70,3 +70,48 @@ that fail with probability q:
 
 I expected each wrong listing to release a chain of 49 stalls. It does, but one at a time, and the chains of several listings overlap, so the cost grows
 only with the square root of q. An earlier trial on 150 machines had a q of about 0.5%.
+
+## The exact rules
+
+**1. A turn fails** if it ends with a nullification or a closure, or if neither its view nor a later one is finalized by its deadline.
+
+| Proposer | Deadline | Why an honest one meets it |
+|---|---|---|
+| Leader | 4D after the timeout starts, or after the notarization if it has not started | Everyone holds the notarization by 3Δ. The finalize votes take Δ. |
+| Committee member | 6D after entry to its rank, unless the guard ends first | Its candidate takes 3Δ. The confirmations and two rounds of votes follow. |
+
+A validator accuses nobody for a skipped turn, or for a view above age 5, which a stable network never reaches. After a start, it accuses only
+once it has known the proposer and a quorum for 2H + 5Δ, because messages are lost while connections open.
+
+**2. The validator accuses** the proposer by naming the turn's view. The turn is *covered* if the validator already holds an accusation of that
+proposer for which a peer may have skipped it: one that has not expired, and was not evicted 6Δ before the view opened. It then only raises that
+accusation toward the turn's view, as far as the expiry stays the same. Without this exception, each skipped view would renew its own listing.
+
+**3. Validators exchange accusations.** One unsigned message holds the sender's latest accusation of each proposer, and replaces its
+previous message. It leaves after a change, at most every 3Δ. It is repeated every 20Δ while any accusation is unexpired, and precedes
+a restart answer. For each proposer, a validator sorts the views that it has received:
+
+| View | Is | Because |
+|---|---|---|
+| The (f + 1)-th highest | adopted as its own accusation | an honest validator holds it, or a higher one |
+| The (2f + 1)-th highest | *effective* | f + 1 honest validators have sent it, so all will adopt it |
+
+**4. The list** holds the proposers of the f most recent effective accusations. An accusation expires at the second multiple of 1,024 after the view
+that it names, so it lasts at most one *term* of 2,048 views. That is 34 minutes with one-second blocks. A new epoch starts with an empty list.
+
+**5. A listing applies** to the views that open 6Δ after its accusation became effective. While other listings wait, that can take twice as long.
+
+| Property | Argument |
+|---|---|
+| Lists agree | An accusation that is effective at one honest validator is adopted by all within Δ, and effective at all within 5Δ. After lost messages it takes 20Δ more. |
+| Hostile validators cannot list anyone | f accusations reach neither threshold. |
+| A listing does not renew itself | The accusations that made one validator skip a turn have reached the others before it opened. |
+| Hostile validators lead under half of the blocks on average | At most 49 honest proposers are listed, so the expected hostile share is at most 49 / 101 = 48.5%. |
+| That share returns to a third within one term | A stable network causes no accusation of an honest proposer, and completing an old one late does not extend it. |
+| A stall costs an identity | f + 1 honest validators accuse the leader, or find it inactive and end its view at once, or hold a timely finalization. |
+| An old accusation hides no stall | One honest accusation lets hostile validators have any earlier view adopted. Whichever they choose, rule 2 then lists the proposer until a multiple of 1,024. So it can stall twice in a term, and in any turn before its listing applies. |
+| The list cannot follow the election | By rule 5, the proposers that any honest validator skips in a view are at most f, and are fixed before the view's leader is known. |
+
+**An honest proposer can be listed for another validator's fault.** While f validators withhold their votes, one more that is slow or cut off
+fails every honest turn, and no validator can tell that from a leader that left one voter out. If the list is full, each such entry
+evicts the oldest one, whose proposer can stall once more.

@@ -59,3 +59,32 @@ Beside a slow validator, each return that counts fails an honest turn, so some r
 | Count only peers that vote toward the fastest quorum | Attackers vote until a disk is slow. |
 | Take a late nullification as proof of a slow network | Attackers can help to nullify. |
 | Alternate short and long timeouts | The coalition stops at a long one. |
+
+## The exact rules
+
+**The delay estimate** follows measured round trips.
+
+1. A validator's *processing delay* is its time to check a quorum of votes, plus the second longest of its last six waits for the vote log. Its health queries and answers carry that value.
+2. It queries its peers every 2 s. It does so within 5Δ after a failed turn, a wait of 3D for a quorum of `Ready`, or a large change of its processing delay.
+3. A peer's *round trip* is the longer of its last two answer times, up to twice the latest, plus both processing delays.
+4. The *quorum round trip* R is the longest round trip in the fastest quorum of active, voting validators. The estimate is R - Δ.
+
+On a stable network the honest validators alone are a quorum within 2Δ, so hostile ones cannot raise the estimate above Δ. They can *lower* it: if they answer
+promptly and never vote, they hide a slow honest validator. A turn that fails for that reason looks like the turn of a hostile proposer, except that it keeps happening.
+
+**The backoff** therefore follows [failed turns](../docs/internals/protocol.md#the-skip-list). It is the longest of three delays.
+
+| Delay | Rule | Reason |
+|---|---|---|
+| Stall delay | After 20D without a finalized turn since a failed one, it grows by a third of the further time. A finalized turn halves it, but not below twice what that turn needed. | 20D are five hostile turns, and each further one is three times less likely. |
+| Median | Each of the latest 2f + 1 proposers has one sample: three times the unit that its turn needed or failed with, or 0 if the estimate sufficed. | It lies between two honest samples, so quick hostile blocks do not lower it. |
+| Adopted delay | The (f + 1)-th highest backoff that peers claim from those two rules | One short timeout fails a view. |
+
+The first two end at the delay that the slowest peer explains. Beyond it, the stall delay grows by 1/32 of the time. If a peer answers again after 5 s of absence, both return to their
+value before it left. That happens once a minute at most, unless a quick turn follows. Up to age 5, a turn without a proposal gets a third of the backoff.
+
+| Follows | What |
+|---|---|
+| D | The timeouts of views and ranks, the deadlines of turns, the wait for a finalization, and the age in the inclusion rule |
+| The estimate | Resends, [readiness](../docs/operate/monitoring.md), and the clients' [attempt timeouts](../docs/integrate/client-guide.md). A stall must not extend these, and it raises the backoff. |
+| Only Δ or the clock | Ticks, flushes, the wait before rank 0, leases, id lifetimes, clock tolerances and the handover's report window |

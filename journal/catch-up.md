@@ -90,3 +90,20 @@ One validator was partitioned from 3 to 8 s. One run each:
 That is arithmetic: the last link has 20 MB/s left for blocks that grow by 43 MB/s. No rule at the receiver can change it. Senders could leave out a peer that says that it is behind. I did not build that. It needs a
 broadcast with exceptions in the transport and one more mode. When the peer rejoins, it must again download the blocks in flight beside the live traffic, so I expect it to oscillate. The budget assumes
 links of twice its rate, and the remedy for slower ones is a lower budget.
+
+## The exact rules
+
+| Case | Rule |
+|---|---|
+| A gap longer than the duplicate window | The next block must extend the validator's log. It then jumps to 32 blocks below the target, fetches the window downward, resumes work, and fills in history in the background. Each older block must have the digest that its successor names. |
+| 16 failed downloads of the next block | It jumps too, or to a higher block that f + 1 refusing peers have stored. |
+| Finalized blocks that are not durable | It sequences them itself, and fetches missing proposals as hash chains. |
+| A slow or hostile source | Each attempt takes a block from one peer, so a wrong block names its sender. Quick peers are asked first, and a late request is hedged with up to five. |
+| A link that cannot also carry the live data | After 10Δ to 30Δ of downloads, it asks its peers to *pause* live batches and forwarded shards. A pause ends after 20Δ without a renewal. |
+
+A certificate does not show that its height is the latest. Each validator therefore polls its peers every two heartbeat periods, and every 5Δ while it is behind. It is
+*caught up* only once it has synced the finalized heights that a quorum gave in answer to a recent query of this run, and only while a quorum has answered a query of the last five heartbeat periods.
+Validators that have lost state do not count, and a pause or
+a stall voids earlier answers. It is *whole* if it has also synced every retained block. A peer that refuses a block names the highest lower one that it holds, which is fetched next, so gaps in its store hide nothing.
+Blocks that a quorum lacks and no reachable peer supplies are *unavailable*: they stay missing, and
+lookups in their range answer `pruned`. Once all peers of the current epoch lack them and f + 1 of those are whole, they are *pruned* and no longer count as missing.

@@ -81,3 +81,16 @@ their reports carry whole ids, as those of forks and snapshots do.
 One lost segment started 60 s of copies. In one run on machines, a single copy arrived first at the median validator. Copies now stop after 8 s
 unless the peer signals such a copy. At the measured 4 retransmissions a second over 300 connections, a link copies for 10% of the time instead of 55%.
 That is calculated. A limit on fruitless copies was rejected: at 1% loss it would leave a link unprotected for about a third of the time.
+
+## The exact rules
+
+| Statement | Form | The receiver |
+|---|---|---|
+| Report | A *tag*: 16 bits of SipHash of the digest, under a secret key of the link | Counts it for each matching batch whose id it has, or later gets, from the owner, a proposal or f + 1 peers |
+| Echo, to a peer whose tag matches | One bit. A message has one keyed 128-bit checksum and one XOR of its digests. | Verifies them against its own reports, and corrects one wrong digest. With two, it asks for a snapshot. |
+| Echo to any other peer, or the report of a fork | The whole id, 42 bytes | Needs no round trip to learn of a withheld batch |
+
+Echoes are thus exact. A report of a fork counts falsely with probability 2^-16, and more than 8 + n / 200 do with a probability below 2^-96.
+
+While reports alone make batches proposable, an echo waits up to 3Δ, and outside the normal mode only until the previews. Once a batch is ordered, only peers without a matching tag get
+its echo. Peers that reported no batch of the latest block get live data last.

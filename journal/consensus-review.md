@@ -111,3 +111,19 @@ By calculation, previews can delay a voter's inclusion check beyond 3.4Δ at n =
 
 One seed in about 95,000 (`repeated-candidate.toml`) gave a hostile rank both a candidate and a closure. The next member repeated the candidate, as it must. Nine validators
 finished verifying the closure first, checked the block as if it were new, and accused that member for its old cut. A repeated block now waits for its candidate.
+
+## What a consensus message can cost
+
+These limits are for one sender, whatever it sends. They apply within its [budget as a peer](../docs/internals/lanes.md).
+
+| Message | Verified | Stored | Sent in response |
+|---|---|---|---|
+| Vote | Once. For subjects that under f + 1 validators have signed, four checks and then one every 10 s. Votes that no certificate needed share one job at a time, at the lowest priority. After an invalid share, the sender's votes are checked only if a quorum needs them. | In memory, its first vote of each kind within 8 views of the current one: 3 per view, and 4m more if the view can be guarded. On disk, one proof per kind of offense. | Nothing. f + 1 senders can cause one nullify vote and one `Ready` per view, and one close vote per rank. |
+| Two conflicting votes | One check at a time. None after a proof, or for 30 s after a failed check. | That proof | Nothing |
+| Certificate | One check at a time, and only if it is new. None for 30 s after a forgery. | 96 that wait for their check. A valid one is logged once. | A valid one is forwarded once. |
+| `Propose`, `Repropose` | One hash, if the sender has that rank in the current view | The first for each of its ranks, and one for a later view. It is logged only if it gets a vote or is finalized. | One vote per rank. One request for missing certificates at a time. |
+| `Proposal`, `Ancestors` | One hash per proposal, if it was requested | Only what was requested | The request for the next chain |
+| `GetAncestors` | Nothing | Nothing | At most 64 proposals, or 128 KiB of cuts, paced as a bulk answer |
+| `Ready`, `CandidateHeld` | Nothing | One view number, and one bit for each rank of 10 views | As for a vote. A quorum of confirmations causes one notarize vote. |
+| `Accusations` | Two selections among n views per changed entry, for one message per 1.5Δ with a burst of 8 | One view number per proposer | At most one broadcast of 10n bytes per 3Δ, for all senders together |
+| `Heartbeat`, `GetCertificates`, `GetProposal` | Nothing | Nothing | One proposal, or the certificates that the sender lacks: those of the current view, or of at most 32 unfinalized views |

@@ -81,3 +81,17 @@ At 470 Mbit/s, the slowest needed links are below the load, and clients shed 34%
 - **Binding at once while the rate is still limited.** Three of four seeds of `large-memos` were unchanged, and one was worse. That p99 is sensitive to timing: unrelated changes moved seed 1 from 5.5 to 7.8 s, and then to 5.0 s.
 - **Real links that stay full.** With a needed link of 2 Mbit/s, the p99 was 16 to 18 s, and with 20 Mbit/s everywhere it was 7.5 s. Credit for clients changed neither. A window of 0.75 s keeps that link full, so votes are lost and views fail. Those losses also raised the measured round trip by up to 1.9 s, which widens the window.
   Pacing a congested lane below its delivered rate, and a minimum filter on the round trip, are the next things to try.
+
+## The exact rules
+
+| | The own lane | All lanes together |
+|---|---|---|
+| Credit is | The reports that make a batch proposable | A *grant*: the measured throughput of a validator whose next block has been final for 7.5Δ. It is broadcast every 5Δ meanwhile, and never otherwise. |
+| It binds when | A batch is not proposable after 15Δ | Successive final blocks are not durable after 10Δ, which neither f validators nor one stall can cause |
+| Effect | The headroom falls to three of the largest transfers, so the lane sends what it has just delivered. | 90% of the lowest grant replaces the budget, at owners and receivers. Up to a third of that is left for the backlog. |
+| It ends | 30Δ after the last batch that took over 5Δ | Gradually: the rate doubles in 35Δ, and grows 64-fold in 87Δ. |
+
+These times use a Δ of at least 100 ms. They grow with the measured [quorum round trip](../docs/internals/protocol.md), because less data does not shorten a long path or a slow sync.
+
+A high grant hides no lower one. A false low one counts only as far as the lag confirms it: down to about a quarter of the throughput at 20Δ. No grant lowers the rate below
+1/64 of the budget, or below one transfer per lane and second.

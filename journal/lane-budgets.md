@@ -102,3 +102,79 @@ Past a limit, input is dropped or refused. Peers resend on a timer, and clients 
 | Blocks that are sequenced and not durable | 32 |
 | Parallel block downloads | 2 to 16, aiming at 192 MiB. Another 48 finished blocks, or 64 MiB, may wait for an earlier one. |
 | Duplicate window | 13 to 30 bytes per transfer of the last `transfer_lifetime_ms` |
+
+## The exact budgets
+
+### Costs
+
+All budgets count one *cost*: the bytes that each validator receives, plus a term for its CPU time.
+
+| Item | Cost in bytes |
+|---|---|
+| A transfer | Its length plus 64 |
+| A batch | 2 KiB, plus 84 for each of up to 150 validators: 15 KB |
+| Erasure coding | 0.56 times the batch's length, plus 448 for each shard. Shards count for a batch of at least 74 KB. |
+
+The *data budget* is the cost per second of all lanes together. It is a parameter of the network, which [`reconfigure`](../docs/operate/reconfiguration.md) can change.
+The default of 64 MB/s is half of a 1 Gbit/s link, and carries up to about 220,000 transfers a second. [Operations](../docs/operate/operations.md) says how to size it.
+
+### Rates
+
+1. Each lane has a **guaranteed rate**: its weight's share of the data budget. With equal weights that is 427 KB/s, or about 1,500 transfers a second.
+2. After each block, 45% of what the lanes have left unused is **lent**. The rest is a reserve, because any lane may take its guarantee back at once.
+   A lane asks for 1.4 times its usage, so that its traffic can grow until the next block. The loans are max-min fair by weight.
+3. What is lent to no lane is the **spare rate**. Any lane may use it immediately, so a sudden step of traffic does not wait for a block.
+
+Usage is the cost of ordered batches, so every validator computes nearly the same rates. It is the higher of two
+averages, over 2 s and over 5Δ. A loan therefore survives a short pause of its borrower, but ends quickly when the lenders become busy.
+On an otherwise idle network, one lane carries about 70,000 transfers a second with no configuration.
+
+### The submission queue
+
+The owner paces itself with a token bucket that holds 3Δ of its rate. Its queue holds what the lane really sends in that time, and clients get both figures as their credit.
+Further transfers get `busy`.
+
+A repeat of a transfer that is in an own batch, with identical bytes, shares that transfer's answer. A repeat of an ordered one is answered from storage. Neither is checked or sent again.
+
+The validator's own bank is served first and refused last. Other clients take turns of equal size in bytes, and the one with the longest queue is
+refused first, so a flood displaces only itself.
+
+### What a receiver enforces
+
+A receiver allows a little more than the owner uses, because it may be a message or a block behind. Data over the rate or the window waits.
+Data over the other two limits is dropped, and is fetched if it becomes available.
+
+| Limit for one lane | Owner | Receiver | What it bounds |
+|---|---|---|---|
+| Rate | As above | 6% more, with a bucket of 5Δ | Links, CPU time and statements |
+| Window | A *headroom* of up to 40 MiB / n (at most 1 MiB), plus 7.5Δ of the lane's verified traffic | The full headroom, and half of it more. All lanes share another 2 MiB. | The cost of batches that are not yet proposable |
+| Unordered batches | 41, or 48 in small networks | Twice that | The statements in force |
+| Memory | A share of 128 MiB that follows the rate, or more while half is free | The same of 160 MiB | Memory while consensus stalls |
+
+The **window** slows an owner to the real links and machines if those are slower than the budget. It also bounds what a hostile owner can
+withhold and then release at once. A receiver narrows a window only over a whole lease, and an owner keeps each batch small enough for that
+window, so a batch from before an outage is still admitted after it.
+
+The pools grow with a data budget above the default, up to eightfold. The owner counts its **memory** one block longer than a receiver does, because it may learn first that a block is durable. A validator that lacks
+more than half a lease of blocks keeps only 32 MiB of live batches, because it could not use them soon.
+
+A batch that was stored and never ordered stays on disk until its segment is pruned. It also stays in its lane's window for a whole lease,
+so a lane can waste at most one window of disk per lease.
+
+### The budget of a peer
+
+Every message is charged to its sender, which may cause 32 MiB of cost a second, or half of the data budget if that is more.
+
+| Item | Cost |
+|---|---|
+| A message | 2 KiB, plus 1 KiB for each statement |
+| A request | 16 KiB |
+| An answer on the control connection | 256 times its size, and at least 16 KiB |
+| A bulk answer, such as a batch or a stored block | Its size |
+
+Requests may use only a third of the bucket, so a peer that is catching up never loses a vote for it. Bulk answers to all peers share one fair
+queue, at the rate of the data budget. An answer waits until its recipient's budget allows it, so a fast download is paced and loses no request.
+A request for a block that has waited 5Δ in the shared queue is dropped, unless it is that peer's last one, because the peer has asked others by then.
+
+On the bulk connection, a validator reads from a peer only what an honest one can send unasked: its own lane and its part of the shards, which is 1.8 MB/s.
+Requested batches, blocks and pages of the sender index do not count. Such an answer without a request counts eight times, and so does an unrequested snapshot.

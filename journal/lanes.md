@@ -75,3 +75,26 @@ room, and the last would let one lane fill its link. Under heavy load CPU time m
 A report is a promise, so reported junk cannot be evicted. A shared pool would be filled once and for all by 49
 lanes that give each validator different batches. A fixed share would cap the busiest bank at about 5,000 transfers/s.
 The limit is therefore on bytes that no quorum reports, like a TCP window, and it grows only with a lane's ordered traffic.
+
+## The exact rules for fetching and repeating
+
+A hostile owner can leave some validators out. A validator that lacks an available batch fetches it after Δ / 2, or after Δ if it has its
+own shard, because the other shards are then probably on their way. It asks the reporter that has answered fastest so far, then two others,
+and then four.
+
+A validator can learn of a finalized tip without knowing its ancestors, and discovering them one by one would take a round trip each.
+It therefore also requests the lower batches that 42 of the tip's reporters report or echo. Hostile reporters can invent such a *guess*, so it is neither
+stored nor reported until a child names it, and each peer may supply at most 128 MiB / n of guesses.
+
+If well over f lanes are late, or most answers take over 2Δ, the missing data is probably queued for the validator's own link, and an answer would
+arrive as a duplicate. Requests then wait until no late data has arrived for 5Δ, and for at most 30Δ.
+
+Peers serve a batch for 20Δ after its block is durable, as far as their memory pool has room. A validator that still lacks a batch by
+then must [download whole blocks](../docs/internals/protocol.md).
+
+No timeout can tell lost data from queued data, and repeating queued data collapses a slow link. So a *probe* follows the data on the bulk
+connection, and the peer acknowledges it on the control connection.
+
+- An owner repeats a batch only if its lane has not moved for 6Δ, and 90 peers have acknowledged a later probe.
+  A peer that is still checking or syncing that batch, or an earlier one, says so with `BatchPending` and does not count.
+- A validator serves no batch or block to a peer whose previous answer has been in a queue for 3Δ. It still serves the latest request for a block if that queue empties within another 3Δ.

@@ -16,7 +16,7 @@ After 8ad1ee4, whose code equals a2cc93c, only one rule for references has chang
 | `scripts/check-upgrade` from each release | 8ad1ee4 | Passed |
 | `scripts/check-procedures` | 8ad1ee4 | Seven cases passed. **`full_disk` failed** in its initial load on four shared cores, and passed alone. |
 | `morrow sim sweep --seeds 60000 --first-seed 210000000`, in two parts | a2cc93c | **[One stall](bugs/corrected-clock-refuses-votes.md)** |
-| `DURATION=60 scripts/measure-stalls` for the 18 attacks without a [row](../docs/internals/stalls.md) | 588a930 | No violation |
+| `DURATION=60 scripts/measure-stalls` for the 18 attacks without a [row](stall-cost.md#twenty-minutes-from-an-attacks-start) | 588a930 | No violation |
 | The README's `demo` and `cargo test` on a fresh clone | 4f97105 | Passed |
 | Each fuzz target for 120 s, without a sanitizer | b1de208 | [One failure](bugs/validator-set-has-two-encodings.md), since fixed |
 

@@ -28,3 +28,8 @@ A wiped disk or a restored backup is not, and the validator cannot see the diffe
   that one exists for h - 1: hostile validators can complete the first and withhold from the second. A validator
   that jumped over h - 1 would stop voting for it, and the others would wait for ever. No signer is more than 32
   blocks above its durable height, so everything below that line has a certificate.
+
+## Proving a twin
+
+A peer that sees two run ids of one validator alternate asks each process to sign that the other id is not its own, and relays the signature. Run ids are random, so this
+proves to each process that another one had its key after it started.

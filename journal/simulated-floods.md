@@ -52,3 +52,21 @@ The simulated rows have 150 validators, seed 1, and 400 transfers/s for 12 s.
 
 Without the limit, the simulator hid that the slowest machines fall behind. With it, the overall p99 is too high, perhaps because more machines are nearly as slow as the slowest. The limit is back,
 because a scenario that is too strict costs less than one that hides a miss. No run broke a promise either way.
+
+## Simulated results
+
+These runs have 150 validators, seed 1 and 7 to 15 s of load. `scripts/measure-flow-control` simulates further floods, and [Performance](../docs/reference/performance.md) has the figures from real machines.
+
+| Case | Transfers/s | Data budget, MB/s | p99, ms | Acknowledged |
+|---|---|---|---|---|
+| No faults, 8 cores | 500,000 | 150 | 1,443 | 100% |
+| `saturate-withhold` | 20,000 | 64 | 998 | 100% |
+| The same | 20,000 | 150 | 1,862 | 100% |
+| `censor-deadline` and `repeat-shards`, memos of 1,500 bytes, links of 360 to 720 Mbit/s | 20,000 | 64 | 2,141 | 100% |
+
+## Further limits
+
+- Hostile lanes can use up the spare rate with shards that no block orders. A lane that starts to borrow then gets its loan over a few blocks.
+- A flood of small valid transfers also fills the duplicate window, which takes 13 to 30 bytes of memory for each transfer of the last `transfer_lifetime_ms`.
+- The bulk connections together make at most about 3,300 small writes a second. Above that, frames wait for each other, for about 45 ms at 150 validators.
+- Budgets bound what a validator does with data. They cannot stop raw traffic from filling its link. Within their limits, 49 peers can still send it 87 MB/s of bulk data and 22 MB/s of control messages.

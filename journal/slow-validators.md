@@ -8,7 +8,7 @@ clients gave a p99 of 3.9 to 7.9 s. 160,000 transfers/s missed its target. And o
 
 Figures are in ms, from single simulations with seed 1 and 150 validators unless stated. The rows are those of `scripts/measure-flow-control`.
 Other changes landed between some of the runs, so small differences mean nothing. The steps were measured without the ingress limit of `saturate-lanes`.
-[Lanes](../docs/internals/lanes.md#simulated-results) has the final table, in which 200,000/s is back at 1,603 for a reason that I did not find.
+[Lanes](simulated-floods.md#simulated-results) has the final table, in which 200,000/s is back at 1,603 for a reason that I did not find.
 
 ## What each step gained
 

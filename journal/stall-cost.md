@@ -134,3 +134,78 @@ row would take 5.8 s, about half of it in the doubled timeouts from rank 3. That
 leaders were not recorded, so it is an inference. Without the doubling it would have been about 4.3 s. The second run had no
 closed rank and no gap over 1.7 s between block timestamps, and five notarized views without a finalization certificate at the
 validator that was read. Its tail is unexplained. The shorter interval has therefore not been shown to help on real machines.
+
+## Twenty minutes from an attack's start
+
+    scripts/measure-stalls
+
+The network is the reference one: 150 validators, 49 of them hostile, and one-second blocks, here at 20 transfers/s. Each row is seed 1 at commit 1157afc.
+Attacks that flood or saturate run for five minutes. The targets are a p99 of 1,600 and a p99.9 of 2,000, and **bold** marks a miss.
+The table has the seven worst of 54 attacks. Withheld votes alone give a p99 of 930.
+
+| Scenario | p50 | p99 | p99.9 | Longest gap | Hostile blocks | Violations |
+|---|---|---|---|---|---|---|
+| `saturate-lanes` | 505 | **1,704** | **2,469** | 1,032 | 34% | not-caught-up |
+| `hide-blocks` | 637 | 1,426 | 1,846 | 1,137 | 18% | none |
+| `deadline-cut` | 657 | 1,370 | 1,561 | 966 | 27% | none |
+| `late-stalls.toml` | 655 | 1,368 | 1,588 | 955 | 26% | none |
+| `censor-stall` | 603 | 1,356 | **2,077** | 2,212 | 8% | none |
+| `split-vote-silent` | 601 | 1,310 | 1,805 | 1,658 | 0% | none |
+| `stale-candidate` | 601 | 1,304 | 1,896 | 1,651 | 0% | none |
+
+`saturate-lanes` limits its slowest machines to 45 MB/s, which is less than the data budget. Those fall behind.
+
+## Uneven machines
+
+These runs have 150 validators on preempted machines, and an attack that starts after three blocks. Each figure is one seed.
+
+| Attack | Transfers/s | Seconds | p99 | Target |
+|---|---|---|---|---|
+| `split-vote-silent` | 20,000 | 60 | **2,272**, **2,565** | 2,000 |
+| `hide-blocks` | 100 | 300 | **1,795** | 1,600 |
+| `stale-candidate` | 100 | 300 | **1,666** | 1,600 |
+| `stale-candidate` with Δ = 60 ms, 5 µs per packet and no slow machine | 20,000 | 60 | 1,290, 1,290 | |
+
+The [worst known attack](first-minute.md#at-150-validators) is `inflate-delays` with `repeat-shards`. Its first 8 s had a p99 of 4,352.
+
+## A slow validator
+
+    cd harness && python3 -m fault_harness.slow_validator ../target/release/morrow --chart chart.png
+
+f validators withhold their votes, so every quorum needs the one whose disk is slow. [Timeouts follow its delay](../docs/internals/protocol.md#the-timeout-unit), and a receipt takes about seven of its syncs.
+Each point is one run of 40 s. The processes shared three cores of a busy machine.
+
+![The p99 latency rises in proportion to the sync time](../docs/images/slow-validator.png)
+
+| p99 at a sync time of | 0 | 50 | 100 | 200 | 300 | 500 | 700 | 1,000 |
+|---|---|---|---|---|---|---|---|---|
+| 7 processes | 1,122 | 1,304 | 1,247 | 2,224 | 3,471 | 5,255 | 8,020 | 10,191 |
+| 150 simulated | 951 | 954 | 1,159 | 1,861 | 2,542 | 3,933 | 5,347 | 7,667 |
+
+Hostile validators that also propose nothing cost more. With 16 simulated validators, the first minute's p99 was 5.0 s at 300 ms, 10 s at 600 ms and 17 s at 1,000 ms.
+If they hide the slow one too (`deflate-delays`), it was 5.3, 10 and 20 s. Each is the median of four seeds.
+The [smallest quorum](../docs/operate/operations.md#choosing-the-quorum) does not need one slow validator: at 18 validators and 300 ms, it gave 1.3 s instead of 5.0 s.
+
+## Leadership after partitions
+
+    morrow sim run --scenario exclude-leaders-then-withhold --validators 31 --duration 4200 --rate 4 --seed 1 \
+        --set load.warmup_ms=109000 --show events
+
+The partitions fill the skip list with honest proposers. Counted from the events:
+
+| Period | Blocks | Hostile | Expected |
+|---|---|---|---|
+| From stabilization until those listings expire, 109 to 394 s | 1,163 | 46.4% | At most 47.6%, with a standard deviation of 1.5 |
+| The rest of the 70 minutes | 4,172 | 32.0% | 32.3% |
+
+Only the expected share is below half, so one term can exceed it by chance. The p99 after stabilization was 1,269.
+
+## Views to finalize
+
+No block took more than five views in any run above. Five is usual under attack, because only the fifth view is guarded. Without the guard,
+five hostile leaders in a row break the promise:
+
+    morrow sim sweep --scenario split-vote --validators 31 --views 2000 --rate 0 --seeds 24 --weaken no-guard
+
+`cargo test -p morrow-sim --test guard_rules` removes each rule of a guarded view in turn, on links
+of 0.9Δ, and shows that a view then fails.

@@ -108,3 +108,18 @@ implementation, and ef8ca3b removes it. It never ran on separate machines.
 
 At light load a hostile leader can still propose an empty cut, because no batch is older than the inclusion age. A flush in mid-interval would let voters refuse it, for
 two more broadcasts a second. A refusal costs a timeout of 440 ms, while accepting the cut costs one short tick of 250 ms, so it was not built.
+
+## The exact rules
+
+Statements travel on the control connection, and each broadcast is a packet to every peer. So they leave with the next vote or certificate,
+or else in the next *slot*. Slots are 2.5Δ apart, and one is 1.2Δ before each tick. From there to the tick, the short interval has one every Δ / 2.
+Smaller networks have proportionally shorter gaps. A statement waits at most 0.4Δ if its lane's window is filling, or if f + 1 others have echoed the same batch.
+
+From 0.4Δ before a tick, a validator also sends its pending statements to the leader alone, as *previews*. The leader may rely on them, because the validator
+broadcasts them at the latest with its vote or its `Ready`.
+
+- **Each statement is broadcast once.** Messages are numbered. A peer that sees a gap asks for a snapshot, and accepts no snapshot without asking.
+- **A restart withdraws them.** A new process has forgotten its echoes. Its message numbers show the restart, and within 5Δ its peers stop counting
+  every statement of the earlier process.
+- **Invented ones are bounded.** A peer may be the first to name about 3,000 batches that are not available. Further ones are ignored until a snapshot repeats them.
+  Each block also drops the unproven statements that are more than a lease ahead. Their senders are asked for a snapshot, because this validator may be the one that is behind.

@@ -111,3 +111,14 @@ fixed timings, on which validators must agree.
 p99 in ms at 20,000/s, at commits 7a3f4de and 9c1d04a, three runs each: no faults 1,304, 1,312 and 1,293; 49 crashed 1,400, 1,377 and 1,416;
 `invalid-shares` 1,450, 1,456 and 1,460; `censor-stall` 6,599, 3,203 and 2,103. At 160,000/s it was 1,866, 1,810 and 1,921, or about 2,430 with the busiest validator killed.
 One run each gave 1,964 at 180,000/s and 5,390 at 200,000/s. `lane-leases.md` compares the later lanes with these.
+
+## The exact division of the work
+
+While blocks use over half of the data budget, and nearly all validators report, not every validator works on every batch.
+
+| Work | At once | The others |
+|---|---|---|
+| Checking signatures | The 65 validators from the lane's owner on | They rely on reports. Without those, the next 57 check after 1.5Δ plus three times what their own checks take (at most 7.5Δ), and the rest after twice that. |
+| Forwarding a shard | The first 111 | They forward after 3Δ, unless the batch is proposable or ordered by then. |
+
+So faulty validators can delay a batch by those times, and cannot stop it. `morrow status` shows this state as `is_work_divided`.
