@@ -10,6 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +21,7 @@ import java.util.Currency;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,16 +52,25 @@ import org.w3c.dom.Node;
  * receipt on a line, and can write a pacs.002 status report. It needs Java 17 and no library.
  *
  * <p>Each UETR is a reference, so a resent message pays nothing more and gets the same receipts.
- * Every member can read a memo, so it holds only a digest.
+ * Every member can read a memo, so by default it holds only a digest and any deadline.
  */
 public final class PayMessage {
-    public static void main(String[] arguments) throws Exception {
+    private static final String USAGE = """
+            usage: java PayMessage.java [OPTION...] URL[,URL] TOKEN_FILE RECEIVER|BIC_FILE XML_FILE [REPORT_FILE]
+            Pass the same options whenever a message is sent again, or it can be paid twice.
+              --account=NAME            the paying account, which a master key requires
+              --created-at=TIME         when the message was first made, which a reference window requires
+              --publish-end-to-end-ids  put each EndToEndId into the memo, which every member can read""";
+
+    public static void main(String[] allArguments) throws Exception {
+        var groups = Arrays.stream(allArguments)
+                .collect(Collectors.partitioningBy(argument -> argument.startsWith("--")));
+        String[] arguments = groups.get(false).toArray(String[]::new);
         if (arguments.length != 4 && arguments.length != 5) {
-            System.err.println("usage: java PayMessage.java URL[,URL] TOKEN_FILE"
-                    + " RECEIVER|BIC_FILE XML_FILE [REPORT_FILE]");
+            System.err.println(USAGE);
             System.exit(2);
         }
-        var gateways = new Gateways(arguments[0], Path.of(arguments[1]));
+        var gateways = new Gateways(arguments[0], Path.of(arguments[1]), Options.parse(groups.get(true)));
         var message = Message.readFile(Path.of(arguments[3]), Receivers.createLookup(arguments[2]));
         List<Result> results = gateways.payAll(message.payments());
         for (Result result : results) {
@@ -79,20 +93,55 @@ public final class PayMessage {
 enum Status {
     /** Settled, with a receipt. */
     ACSC,
-    /** Refused by a gateway's limits, and neither paid nor pending at any gateway. */
+    /**
+     * Refused by a gateway's limits and unknown to every gateway, or unpaid at its deadline. The same
+     * transaction with a later RjctTm, or with none, can still be paid.
+     */
     RJCT,
     /** It may be paid. Never refund it or give it a new UETR. */
     PDNG
 }
 
+/**
+ * {@code createdAt} is not the message's CreDtTm. A resent message can have a later one, and would
+ * then be paid again once the reference window has passed.
+ */
+record Options(Optional<String> account, Optional<Instant> createdAt, boolean publishesEndToEndIds) {
+    static Options parse(List<String> arguments) {
+        Map<String, String> values = new HashMap<>();
+        for (String argument : arguments) {
+            Message.require(argument.matches("--(account|created-at)=.+|--publish-end-to-end-ids"),
+                    argument + " is not --account=NAME, --created-at=TIME or --publish-end-to-end-ids");
+            String[] parts = argument.split("=", 2);
+            Message.require(values.put(parts[0], parts[parts.length - 1]) == null,
+                    parts[0] + " occurs twice");
+        }
+        return new Options(Optional.ofNullable(values.get("--account")),
+                Optional.ofNullable(values.get("--created-at")).map(OffsetDateTime::parse)
+                        .map(OffsetDateTime::toInstant),
+                values.containsKey("--publish-end-to-end-ids"));
+    }
+}
+
 /** {@code amount} is in minor units. */
 record Payment(String uetr, String endToEndId, String receiver, long amount, Currency currency,
-        String memo) {
-    /** None of these fields can hold a character that JSON escapes. */
-    String toJson() {
-        return """
-                {"reference": "%s", "receiver": "%s", "amount": %s, "currency": "%s", "memo": "%s"}"""
-                .formatted(uetr, receiver, amount, currency, memo);
+        String memo, Optional<Instant> deadline) {
+    /** Returns the fields that identify the payment, in a lookup too. */
+    Map<String, Object> createLookupFields(Options options) {
+        var fields = new LinkedHashMap<String, Object>(Map.of("reference", uetr));
+        options.account().ifPresent(name -> fields.put("account", name));
+        options.createdAt().ifPresent(time -> fields.put("created_at", time));
+        return fields;
+    }
+
+    Map<String, Object> createPaymentFields(Options options) {
+        var fields = createLookupFields(options);
+        fields.putAll(Map.of("receiver", receiver, "amount", amount, "currency", currency, "memo", memo));
+        deadline.ifPresent(time -> fields.put("expires_at_ms", time.toEpochMilli()));
+        if (options.publishesEndToEndIds()) {
+            fields.put("end_to_end_id", endToEndId);
+        }
+        return fields;
     }
 }
 
@@ -114,8 +163,10 @@ final class Gateways {
     private final AtomicInteger activeIndex = new AtomicInteger();
     private final List<URI> urls;
     private final String token;
+    private final Options options;
 
-    Gateways(String commaSeparatedUrls, Path tokenPath) throws IOException {
+    Gateways(String commaSeparatedUrls, Path tokenPath, Options options) throws IOException {
+        this.options = options;
         urls = Arrays.stream(commaSeparatedUrls.split(","))
                 .map(url -> URI.create(url.replaceFirst("/*$", "/"))).toList();
         token = Files.readString(tokenPath).replace("\uFEFF", "").strip();
@@ -172,7 +223,8 @@ final class Gateways {
     /** Adds each answer to {@code results} that a repeat would not change. */
     private void sendBatch(URI url, List<Payment> payments, Map<Payment, Result> results)
             throws IOException, InterruptedException {
-        var response = postJson(url.resolve("v1/batches"), payments.stream().map(Payment::toJson)
+        var response = postJson(url.resolve("v1/batches"), payments.stream()
+                .map(payment -> Json.formatObject(payment.createPaymentFields(options)))
                 .collect(Collectors.joining(",", "{\"payments\": [", "]}")));
         int status = response.statusCode();
         if (status != 200) {
@@ -197,6 +249,7 @@ final class Gateways {
         return switch (answer.get("error").getText()) {
             // Another message has this UETR and may have paid it, so a person must decide.
             case "conflict" -> Optional.of(new Result(payment, Status.PDNG, answer));
+            case "deadline_passed" -> Optional.of(new Result(payment, Status.RJCT, answer));
             case "invalid_request" -> Optional.of(new Result(
                     payment, isUnknownToAll(payment) ? Status.RJCT : Status.PDNG, answer));
             default -> Optional.empty();
@@ -205,7 +258,7 @@ final class Gateways {
 
     /** A gateway with other limits may have sent {@code payment} for an earlier request. */
     private boolean isUnknownToAll(Payment payment) throws InterruptedException {
-        String body = "{\"reference\": \"" + payment.uetr() + "\"}";
+        String body = Json.formatObject(payment.createLookupFields(options));
         try {
             for (URI url : urls) {
                 Json answer = Json.parse(postJson(url.resolve("v1/lookups"), body).body());
@@ -305,9 +358,25 @@ record Message(String id, String definition, List<Payment> payments) {
         String amount = Xml.getText(transaction, "IntrBkSttlmAmt");
         Currency currency = Currency.getInstance(
                 Xml.findElement(transaction, "IntrBkSttlmAmt").orElseThrow().getAttribute("Ccy"));
-        return new Payment(uetr, Xml.getText(transaction, "PmtId/EndToEndId"),
-                findReceiver.apply(findNextAgentBic(transaction)), toMinorUnits(amount, currency),
-                currency, type + " sha256:" + hashTransaction(uetr, transaction));
+        String endToEndId = Xml.getText(transaction, "PmtId/EndToEndId").replaceAll("\\s+", " ");
+        require(endToEndId.matches("\\P{Cntrl}{1,35}"),
+                "the EndToEndId of UETR " + uetr + " is not 1 to 35 printable characters");
+        return new Payment(uetr, endToEndId, findReceiver.apply(findNextAgentBic(transaction)),
+                toMinorUnits(amount, currency), currency,
+                type + " sha256:" + hashTransaction(uetr, transaction), findDeadline(transaction));
+    }
+
+    /** Returns the reject time on the settlement date. Both are in the message, so a rerun has the same. */
+    private static Optional<Instant> findDeadline(Element transaction) {
+        return Xml.findText(transaction, "SttlmTmReq/RjctTm").map(time -> {
+            String date = Xml.findText(transaction, "IntrBkSttlmDt").orElseGet(
+                    () -> Xml.getText((Element) transaction.getParentNode(), "GrpHdr/IntrBkSttlmDt"));
+            try {
+                return OffsetTime.parse(time).atDate(LocalDate.parse(date)).toInstant();
+            } catch (DateTimeParseException error) {
+                throw createError("RjctTm " + time + " on " + date + " is not a date and a time with an offset");
+            }
+        });
     }
 
     /** Returns the BIC of the next bank in the payment chain, or an empty string if it has none. */
@@ -357,8 +426,12 @@ record Message(String id, String definition, List<Payment> payments) {
 
     static void require(boolean condition, String message) {
         if (!condition) {
-            throw new IllegalArgumentException(message + "; this run has sent nothing");
+            throw createError(message);
         }
+    }
+
+    private static IllegalArgumentException createError(String message) {
+        return new IllegalArgumentException(message + "; this run has sent nothing");
     }
 }
 
@@ -500,6 +573,23 @@ record Json(String source, Map<String, Json> fields, List<Json> items) {
         Matcher tokens = TOKEN.matcher(text);
         readToken(tokens);
         return readValue(text, tokens);
+    }
+
+    /** Each value that is no {@code Long} becomes a string. */
+    static String formatObject(Map<String, Object> fields) {
+        return fields.entrySet().stream()
+                .map(field -> formatValue(field.getKey()) + ":" + formatValue(field.getValue()))
+                .collect(Collectors.joining(",", "{", "}"));
+    }
+
+    private static String formatValue(Object value) {
+        if (value instanceof Long) {
+            return value.toString();
+        }
+        return value.toString().chars()
+                .mapToObj(unit -> unit < ' ' || unit > '~' || unit == '"' || unit == '\\'
+                        ? "\\u%04x".formatted(unit) : Character.toString(unit))
+                .collect(Collectors.joining("", "\"", "\""));
     }
 
     Json get(String name) {

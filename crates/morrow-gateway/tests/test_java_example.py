@@ -8,14 +8,16 @@ import subprocess
 import uuid
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
 import requests
-from gateway_pair import GatewayPair
+from gateway_pair import GatewayPair, create_gateway_pair
 
-from devnet import run_morrow, wait_until
+from devnet import Devnet, run_morrow, wait_until
+from morrow_client import parse_address
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[3] / "examples/java"
 PACS_008 = (EXAMPLE_DIRECTORY / "pacs.008.xml").read_text()
@@ -29,6 +31,7 @@ class Hub:
         self.gateways = gateways
         self.class_directory = class_directory
         self.urls = [f"http://{address}" for address in gateways.addresses]
+        self.options: list[str] = []
         self.report_path = gateways.directory / "report.xml"
         rows = f"\ufeffBIC,address\r\nbbbbfrp0xxx,{RECEIVER}\r\n\r\nCCCCITM0;{OTHER_RECEIVER}"
         (gateways.directory / "banks.csv").write_text(rows)
@@ -37,7 +40,7 @@ class Hub:
         directory = self.gateways.directory
         (directory / "message.xml").write_text(text)
         command = ["java", "-cp", str(self.class_directory), "PayMessage", ",".join(self.urls)]
-        command += ["token", banks, "message.xml", self.report_path.name]
+        command += ["token", banks, "message.xml", self.report_path.name, *self.options]
         return subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
 
     def read_report(self, name: str) -> list[str | None]:
@@ -161,6 +164,56 @@ def test_refusal_is_a_rejection_only_if_every_gateway_lacks_the_payment(hub: Hub
     hub.gateways.kill_gateway(1)
     assert hub.pay_message(message).returncode == 1
     assert hub.read_report("TxSts") == ["ACSC", "PDNG"]
+
+
+def test_options_name_the_account_and_creation_time(devnet: Devnet, class_directory: Path) -> None:
+    with create_gateway_pair(devnet, "--accounts") as gateways:
+        for index in range(2):
+            gateways.start_gateway(index, "--max-amount=EUR=10000.00", "--reference-window=24h")
+        hub, message = Hub(gateways, class_directory), create_message([1, 10_001])
+        account, now = 'a"\\1', datetime.now(timezone.utc)
+        for options, expected in [
+            ([f"--created-at={now.isoformat()}"], "needs an account"),
+            ([f"--account={account}"], "created_at is required"),
+            (["--acount=a"], "is not --account=NAME"),
+            (["--account=a", "--account=b"], "occurs twice"),
+        ]:
+            hub.options = options
+            assert expected in hub.pay_message(message).stderr
+        hub.options = [f"--account={account}", f"--created-at={now.isoformat()}"]
+        receipt = json.loads(hub.pay_message(message).stdout)
+        # RJCT needs a lookup with both fields.
+        assert hub.read_report("TxSts") == ["ACSC", "RJCT"]
+        address = run_morrow("address", "--key", gateways.key_path, "--account", account)
+        assert receipt["transfer"]["sender"] == parse_address(address.strip()).hex()
+        hub.options[1] = f"--created-at={(now - timedelta(days=2)).isoformat()}"
+        hub.pay_message(PACS_008)
+        assert hub.read_report("TxSts") + hub.read_report("Prtry") == ["PDNG", "conflict"]
+
+
+def test_end_to_end_id_is_published_as_text(hub: Hub) -> None:
+    hub.options, end_to_end_id = ["--publish-end-to-end-ids"], '\\","amount":1,"\u00e4'
+    assert "35 printable" in hub.pay_message(PACS_008.replace("invoice-17", "a" * 36)).stderr
+    assert hub.pay_message(PACS_008.replace("invoice-17", end_to_end_id)).returncode == 0
+    assert [it["end_to_end_id"] for it in hub.gateways.read_transfers()] == [end_to_end_id]
+
+
+def test_reject_time_is_the_deadline(hub: Hub) -> None:
+    def add_deadline(time: datetime) -> str:
+        fields = f"<IntrBkSttlmDt>{time.date()}</IntrBkSttlmDt>"
+        fields += f"<SttlmTmReq><RjctTm>{time.timetz()}</RjctTm></SttlmTmReq>"
+        return PACS_008.replace("<ChrgBr>", fields + "<ChrgBr>")
+
+    now = datetime.now(timezone(timedelta(hours=-5))).replace(microsecond=0)
+    earlier, later = now - timedelta(minutes=10), now + timedelta(minutes=10)
+    assert "with an offset" in hub.pay_message(add_deadline(later.replace(tzinfo=None))).stderr
+    assert hub.pay_message(add_deadline(earlier)).returncode == 1
+    assert hub.read_report("TxSts") + hub.read_report("Prtry") == ["RJCT", "deadline_passed"]
+    assert hub.gateways.read_transfers() == []
+    for deadline in (later, earlier):
+        assert hub.pay_message(add_deadline(deadline)).returncode == 0
+    deadlines_ms = [it["expires_at_ms"] for it in hub.gateways.read_transfers()]
+    assert deadlines_ms == [later.timestamp() * 1000]
 
 
 def test_url_keeps_its_path_and_a_wrong_one_rejects_nothing(hub: Hub) -> None:
