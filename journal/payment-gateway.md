@@ -60,3 +60,15 @@ Withdrawing a cancelled request's transfers was not built: the retry would then 
 ## Tests
 
 With the process id mixed into the derivation of ids, the tests for a killed gateway, two gateways and a restored state file all fail.
+
+## Limits on connections
+
+The manual lists the limits that a hub can reach. These protect the gateway from clients without a token, and from floods of HTTP/2 frames.
+
+| Limit | Value | Above it |
+|---|---|---|
+| Connections | 16,384, if the limit on open files allows | The oldest one without a token is closed, or else the new one. |
+| Time without a token, and without a request | 10 s, 120 s | The connection is closed. HTTP/2 gets a ping instead of the second. The first includes the TLS handshake, and open requests get 2 s more. |
+| Requests on an HTTP/2 connection that has presented no token | 8 | The client is asked to reconnect. At most 16 are read. |
+| Open requests, and cancelled ones, on an HTTP/2 connection | 16,384 each | The client queues the former. After the latter it is asked to reconnect, and open requests get 10 s. |
+| HTTP/2 SETTINGS frames | 100 a second | The connection is closed. |

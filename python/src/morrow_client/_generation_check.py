@@ -1,7 +1,7 @@
 """Asks the listed nodes whether the client's generation has ended.
 
 Withdrawn blocks still verify under the previous genesis file, so an old block waits for a check.
-The rules are those of the Rust client, which `docs/integrate/client-guide.md` describes.
+The rules are those of the Rust client, which `journal/client-rules.md` describes.
 """
 
 import math

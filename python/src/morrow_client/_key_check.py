@@ -1,7 +1,7 @@
 """Asks the listed nodes whether the client's latest group key is still the current one.
 
 Retired shares certify any block and any handover for a client that does not know of their
-retirement. The rules are those of the Rust client; see `docs/integrate/client-guide.md`.
+retirement. The rules are those of the Rust client; see `journal/client-rules.md`.
 """
 
 import math

@@ -1,6 +1,6 @@
 """Chooses the validator for each submission, and limits resends. It has no clock and does no IO.
 
-The rules are those of the Rust client, which `docs/integrate/client-guide.md` lists. Validators
+The rules are those of the Rust client, which `journal/client-rules.md` lists. Validators
 are named by their position in the client's order, in which the preferred one is first.
 """
 

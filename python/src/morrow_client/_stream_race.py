@@ -1,7 +1,7 @@
 """Obtains an overdue block from whichever source completes it first.
 
 A slow source and a slow link look the same until other sources are tried. The rules are those of
-the Rust client, which `docs/integrate/client-guide.md` describes.
+the Rust client, which `journal/client-rules.md` describes.
 """
 
 import copy

@@ -2,7 +2,7 @@
 //!
 //! A driver passes transfers to [`Submitter::submit`] and events to [`Submitter::handle`], drains
 //! [`Submitter::poll_output`], and passes [`Input::Tick`] once [`Submitter::get_deadline`] is
-//! reached. All times are monotonic. `docs/integrate/client-guide.md` lists the rules.
+//! reached. All times are monotonic. `journal/client-rules.md` lists the rules.
 
 mod answers;
 mod attribution;

@@ -59,7 +59,7 @@ impl Account {
         accounts.find(ends_soon).unwrap()
     }
 
-    /// Follows the definition of a slot in docs/integrate/payments.md.
+    /// Computes the slot independently: its offset is the public key's first eight bytes, little-endian.
     pub fn get_remaining_slot_ms(&self, network: &TestNetwork) -> u64 {
         let length_ms = network.get_network().parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS + 1;
         let offset_ms = u64::from_le_bytes(self.key.0.as_chunks().0[0]) % length_ms;
