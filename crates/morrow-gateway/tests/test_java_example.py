@@ -8,7 +8,7 @@ import subprocess
 import uuid
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -171,7 +171,7 @@ def test_options_name_the_account_and_creation_time(devnet: Devnet, class_direct
         for index in range(2):
             gateways.start_gateway(index, "--max-amount=EUR=10000.00", "--reference-window=24h")
         hub, message = Hub(gateways, class_directory), create_message([1, 10_001])
-        account, now = 'a"\\1', datetime.now(timezone.utc)
+        account, now = 'a"\\1', datetime.now(UTC)
         for options, expected in [
             ([f"--created-at={now.isoformat()}"], "needs an account"),
             ([f"--account={account}"], "created_at is required"),
