@@ -96,6 +96,7 @@ class Member:
         sleep_until(scheduled.check_start_time)
         result = context.create_result("validator", self._member)
         if not self._is_hostile:
+            run_step("summary", scheduled.end_time, self._read_summary)
             run_step(
                 "digests",
                 scheduled.end_time,
@@ -104,7 +105,6 @@ class Member:
             run_step(
                 "blocks", scheduled.end_time, lambda: result.update({"blocks": self._read_log()})
             )
-            run_step("summary", scheduled.end_time, self._read_summary)
         write_result(result, context.output_directory)
 
     def _reconfigure(self, *arguments: object) -> None:
@@ -208,6 +208,8 @@ class Member:
         return {
             "members": [member["id"] for member in report["members"]],
             "record_count": sum(bool(json.loads(line)["record"]) for line in members.splitlines()),
+            "abstention": report["abstention"],
+            "incomplete_reason": report["incomplete_reason"],
             "offenders": report["status"]["offenders"],
             "has_retired_keys": bool(fetch_metrics(self._http_port)["morrow_retired_keys"]),
         }

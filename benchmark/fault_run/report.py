@@ -45,7 +45,7 @@ def check_members(honest: dict[int, EventLog], roles: Roles, joiner: int) -> lis
     members = [index for index in range(joiner + 1) if index != get_removed_member(roles)]
     failures: dict[str, list[int]] = {}
     for member, log in honest.items():
-        summary, state = ((log.list_events(kind) or [{}])[-1] for kind in ("summary", "state"))
+        summary = (log.list_events("summary") or [{}])[-1]
         conditions = {
             "had no power cut": len(log.list_events("boot")) < 2,
             "was not wiped": member == roles.busiest and not log.list_events("wipe"),
@@ -56,8 +56,8 @@ def check_members(honest: dict[int, EventLog], roles: Roles, joiner: int) -> lis
             "lacks a member record": summary.get("record_count") != len(members),
             "kept a retired share": summary.get("has_retired_keys"),
             "blames an honest member": honest.keys() & set(summary.get("offenders", [])),
-            "does not vote at the end": state.get("abstention"),
-            "is not whole at the end": state.get("incomplete_reason"),
+            "does not vote at the end": summary.get("abstention"),
+            "is not whole at the end": summary.get("incomplete_reason"),
         }
         for description in filter(conditions.get, conditions):
             failures.setdefault(description, []).append(member)
