@@ -55,3 +55,8 @@ In the first run, those were 5%, and 25 to 37%. No history contradicted the log,
 - Clients waited up to 28 s at one validator in that run.
 - Both runs at 300,000/s are invalid, because a generator did not finish. The others got 219,000 receipts a second with a p99 of 12.2 s from this commit, and 235,000 with 5.3 s from 0.4.0.
   With the first run, that suggests a regression, and does not prove it.
+
+## Questions for the third run
+
+A change of members through the validators has run only with 31 processes, and loopback cannot drop unsynced writes of 150 validators.
+Does `fault-run.toml` keep every promise with 49 hostile members, two power cuts, a replaced member and a wipe? How long does the change take?
