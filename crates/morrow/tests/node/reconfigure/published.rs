@@ -201,3 +201,49 @@ fn member_that_has_lost_its_key_files_receives_a_share_like_a_joiner() {
     network.wait_for_durable_epoch(1);
     network.wait_until_safe_to_stop(3);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_validator_replaces_a_card_whose_secret_it_has_lost() {
+    let mut network = TestNetwork::start(&[]);
+    network.publish_change(0, "--refresh");
+    // As after restoring the keys from a backup that is older than the proposal.
+    network.stop_validator(1, Signal::KILL);
+    network.run_script("rm -r validator-1/cards");
+    network.start_validators(1..2);
+    network.publish_change(0, "--refresh");
+    network.wait_until_safe_to_stop(1);
+
+    let digest = network.publish_change(0, "--refresh");
+    let output = network.run_client(&format!(
+        "reconfigure approve --directory . --digest {digest} --config validator-1/config.toml"
+    ));
+    assert!(output.status.success(), "known issue: {output:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_record_published_at_an_outdated_validator_is_refused_or_takes_effect() {
+    let mut network = TestNetwork::start(&[]);
+    let publish = "member publish --config validator-3/config.toml --address";
+    for port in [1, 2] {
+        network.read_output(&format!("{publish} 127.0.0.1:{port} --directory ."));
+    }
+    network.terminate_validators(0..4);
+    network.run_script("rm -r validator-3/data");
+    network.spawn(3, network.create_validator_command(3));
+    wait_until("validator 3 answers", || {
+        network.get_http(3, "/metrics").is_some()
+    });
+    let (address, api_address) = (network.get_address(3, 0), network.get_address(3, 1));
+    let output = network.run_client(&format!(
+        "{publish} {address} --genesis genesis.json --node http://{api_address}"
+    ));
+
+    network.start_validators(0..3);
+    let record = &network.run_json("member list --directory .")[3]["record"];
+    assert!(
+        !output.status.success() || record["address"] == address,
+        "known issue: the record is {record} after {output:?}"
+    );
+}
