@@ -53,7 +53,9 @@ def handle_run(arguments: Namespace) -> int:
         sample_interval_seconds=arguments.sample_interval,
         seed=arguments.seed,
         has_audit=arguments.audit,
-        has_services=arguments.services,
+        has_services=arguments.services or arguments.bank,
+        has_bank=arguments.bank,
+        has_archive=arguments.archive,
     )
     report = run_network(arguments.records, options)
     check_records(arguments.records, create_check_options(arguments), report)
@@ -143,7 +145,9 @@ def create_check_options(arguments: Namespace) -> CheckOptions:
         stall_limit_seconds=arguments.stall_limit,
         allows_unacknowledged=arguments.allow_unacknowledged,
         steady_after_seconds=arguments.steady_after,
-        has_services=arguments.services,
+        has_services=arguments.services or arguments.bank,
+        has_bank=arguments.bank,
+        has_archive=arguments.archive,
     )
 
 
@@ -199,6 +203,10 @@ def add_check_flags(parser: ArgumentParser) -> None:
     add("--only", choices=GROUPS, help="run one group of checks")
     add("--stall-limit", type=float, default=5, help="allowed seconds with a quorum and no block")
     add("--allow-unacknowledged", action="store_true", help="for runs above the sustainable load")
+    add(
+        "--bank", action="store_true", help="--services, two PostgreSQL sinks and files of payments"
+    )
+    add("--archive", action="store_true", help="nodes upload to an object store, and prune")
     add("--steady-after", type=float, help="check for resource growth after this many seconds")
 
 

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from .check_gateway import check_gateway
+from .check_gateway import check_gateway, drop_withdrawn_exchanges
 from .check_history import check_history, check_loads
+from .check_ledger import check_ledger
 from .check_liveness import check_liveness, check_readiness, merge_samples
 from .check_payments import check_expiry, check_outcomes, check_payments, list_jump_ranges
 from .check_signals import check_retained_blocks, check_signals
@@ -27,6 +28,7 @@ from .records import (
     Header,
     Report,
     Sample,
+    Withdrawals,
     read_json_lines,
 )
 from .services import OBSERVER
@@ -43,6 +45,8 @@ class CheckOptions:
     allows_unacknowledged: bool = False
     steady_after_seconds: float | None = None
     has_services: bool = False
+    has_bank: bool = False
+    has_archive: bool = False
 
 
 class Observations(NamedTuple):
@@ -84,7 +88,8 @@ def check_clients(
     genesis, samples, faults, headers = observations
     block_times = list_block_times(merge_samples(samples), len(headers))
     clock_bounds = bound_network_clocks(block_times, faults)
-    check_history(records, clock_bounds, bool(options.byzantine), report)
+    withdrawals = Withdrawals([fault for fault in faults if "kept_height" in fault])
+    check_history(records, clock_bounds, bool(options.byzantine), withdrawals, report)
     check_loads(records, options.allows_unacknowledged, list_jump_ranges(faults, genesis), report)
     paths = records.glob("history-probe*.jsonl")
     probe_results = [result for path in paths for result in read_json_lines(path)]
@@ -94,7 +99,15 @@ def check_clients(
         check_outcomes(list(read_json_lines(records / PYTHON_HISTORY)), report)
     if options.has_services:
         exchanges = list(read_json_lines(records / "exchanges.jsonl"))
+        if options.has_bank:
+            exchanges += read_json_lines(records / "exchanges-payer.jsonl")
+        exchanges = drop_withdrawn_exchanges(exchanges, withdrawals)
         check_gateway(exchanges, read_json_lines(records / "blocks.jsonl"), report)
+    if options.has_bank:
+        rows = read_json_lines(records / "ledger-rows.jsonl")
+        ledger_samples = read_json_lines(records / "ledger-samples.jsonl")
+        blocks = read_json_lines(records / "blocks.jsonl")
+        check_ledger(rows, ledger_samples, blocks, withdrawals, report)
 
 
 def check_validators(
@@ -114,7 +127,10 @@ def check_validators(
     check_liveness(timeline, headers, faults, tolerated_count, options.stall_limit_seconds, report)
     check_readiness(samples, timeline, report)
     check_signals(samples, faults, genesis, report)
-    check_retained_blocks(samples, report)
+    if not options.has_archive:
+        check_retained_blocks(samples, report)
+    elif all(series[-1]["first_height"] <= 1 for series in samples.values()):
+        report.add_violation("incomplete-record", "no validator has pruned an archived block")
     if options.steady_after_seconds is not None:
         check_growth(samples, options.steady_after_seconds, report)
     report.figures["rejoins"] = [

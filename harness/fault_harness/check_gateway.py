@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from http import HTTPStatus
 
-from .records import AMOUNTS_PER_REFERENCE, Block, Exchange, Report
+from .records import AMOUNTS_PER_REFERENCE, Block, Exchange, Report, Withdrawals
 
 UNPAID_STATUSES = (HTTPStatus.ACCEPTED, HTTPStatus.NOT_FOUND)
 UNKNOWN_STATUSES = (
@@ -13,6 +13,24 @@ UNKNOWN_STATUSES = (
     HTTPStatus.SERVICE_UNAVAILABLE,
     HTTPStatus.GATEWAY_TIMEOUT,
 )
+
+
+def drop_withdrawn_exchanges(exchanges: list[Exchange], withdrawals: Withdrawals) -> list[Exchange]:
+    """Drops the withdrawn receipts, and the conflicts that a withdrawn payment may have caused."""
+    kept_references = {
+        exchange["reference"]
+        for exchange in exchanges
+        if "receipt" in exchange and not withdrawals.is_withdrawn(exchange["receipt"]["height"], 0)
+    }
+    last_end = max((fault["end"] for fault in withdrawals.faults), default=0)
+
+    def is_withdrawn(exchange: Exchange) -> bool:
+        if "receipt" in exchange:
+            return withdrawals.is_withdrawn(exchange["receipt"]["height"], exchange["time"])
+        is_old_conflict = exchange["status"] == HTTPStatus.CONFLICT and exchange["time"] < last_end
+        return is_old_conflict and exchange["reference"] not in kept_references
+
+    return [exchange for exchange in exchanges if not is_withdrawn(exchange)]
 
 
 def check_gateway(exchanges: list[Exchange], blocks: Iterable[Block], report: Report) -> None:

@@ -15,6 +15,7 @@ from .records import (
     HarnessError,
     Report,
     Result,
+    Withdrawals,
     get_creation_seconds,
     read_json_lines,
 )
@@ -132,22 +133,40 @@ def read_results(records: Path, suffixes: str) -> Iterator[Result]:
 
 
 def check_shard(
-    records: Path, clock_bounds: dict[int, int], has_byzantine: bool, suffixes: str
+    records: Path,
+    clock_bounds: dict[int, int],
+    has_byzantine: bool,
+    withdrawals: Withdrawals,
+    suffixes: str,
 ) -> tuple[Report, Counter[str]]:
     """Checks the transfers whose sender ends in one of the hexadecimal digits in `suffixes`."""
     report = Report()
     entries = index_log(records, clock_bounds, suffixes, report)
-    return report, check_results(read_results(records, suffixes), entries, has_byzantine, report)
+    results = read_results(records, suffixes)
+    if withdrawals.faults:
+        results = (mark_withdrawn(result, withdrawals) for result in results)
+    return report, check_results(results, entries, has_byzantine, report)
+
+
+def mark_withdrawn(result: Result, withdrawals: Withdrawals) -> Result:
+    if withdrawals.is_result_withdrawn(result):
+        result["status"] = "withdrawn"
+    return result
 
 
 def check_history(
-    records: Path, clock_bounds: dict[int, int], has_byzantine: bool, report: Report
+    records: Path,
+    clock_bounds: dict[int, int],
+    has_byzantine: bool,
+    withdrawals: Withdrawals,
+    report: Report,
 ) -> None:
     """`clock_bounds` has the highest network clock at each height where block time can lag."""
     shards = [HEX_DIGITS[index::WORKER_COUNT] for index in range(WORKER_COUNT)]
     statuses: Counter[str] = Counter()
     with create_worker_pool() as pool:
-        results = pool.imap(partial(check_shard, records, clock_bounds, has_byzantine), shards)
+        check = partial(check_shard, records, clock_bounds, has_byzantine, withdrawals)
+        results = pool.imap(check, shards)
         check_order(read_json_lines(records / "blocks.jsonl"), report)
         for shard_report, shard_statuses in results:
             report.merge_violations(shard_report)

@@ -8,7 +8,13 @@ from itertools import product
 from .processes import Processes
 from .proxy import Direction, Proxy, Route
 from .records import HarnessError
-from .shims import confirm_time, get_sync_delay_link, get_sync_trigger, set_clock_offset
+from .shims import (
+    confirm_time,
+    get_read_error_trigger,
+    get_sync_delay_link,
+    get_sync_trigger,
+    set_clock_offset,
+)
 
 MAX_UNCONFIRMED_JUMP_SECONDS = 86_400
 
@@ -52,6 +58,15 @@ def delay_syncs(
     yield
     for index in victims:
         get_sync_delay_link(processes, index).unlink()
+
+
+@contextmanager
+def fail_reads(processes: Processes, victims: list[int], _: random.Random) -> Iterator[None]:
+    for index in victims:
+        get_read_error_trigger(processes, index).touch()
+    yield
+    for index in victims:
+        get_read_error_trigger(processes, index).unlink()
 
 
 @contextmanager

@@ -15,6 +15,7 @@ from .environment_faults import (
     block_syncs,
     delay_links,
     delay_syncs,
+    fail_reads,
     forget_clients,
     forget_peers,
     install_proxy,
@@ -23,7 +24,7 @@ from .environment_faults import (
 )
 from .probe import Probe
 from .processes import Processes
-from .records import WIPE_QUORUM, Fault, HarnessError, PaymentPromise
+from .records import RESTORE_ALL, WIPE_QUORUM, Fault, HarnessError, PaymentPromise
 from .shims import install_clock_shim, install_disk_shim
 
 BACKUP_AGE_SECONDS = 4
@@ -86,9 +87,25 @@ def wipe_too_many_disks(
     for index, sample in network.fetch_samples(victims).items():
         if sample["is_voting"]:
             raise HarnessError(f"validator {index} votes although {len(victims)} lost their state")
-    processes.terminate_validators(network.list_validators())
+    processes.terminate_validators(network.list_members())
     network.install_generation()
-    processes.start_validators(network.list_validators())
+    processes.start_validators(network.list_members())
+
+
+@contextmanager
+def restore_all_disks(processes: Processes, _: list[int], rng: random.Random) -> Iterator[None]:
+    """Returns every member to a backup, and starts a generation that withdraws later blocks."""
+    network = processes.network
+    members = network.list_members()
+    height = max(sample["durable_height"] for sample in network.wait_until_recovered(members))
+    restore_disks(processes, members, rng)
+    yield
+    network.install_generation()
+    if (kept_height := network.read_kept_height()) < height:
+        raise HarnessError(
+            f"the generation keeps height {kept_height}, but the backups have {height}"
+        )
+    processes.start_validators(members)
 
 
 @contextmanager
@@ -110,20 +127,25 @@ def flip_bits(path: Path, rng: random.Random) -> None:
             file.write(bytes([value]))
 
 
+def restore_disks(processes: Processes, victims: list[int], rng: random.Random) -> None:
+    """Leaves `victims` stopped, on copies of their data directories from some seconds earlier."""
+    directories = [processes.get_data_directory(index) for index in victims]
+    with pause_processes(processes, victims, rng):
+        for directory in directories:
+            shutil.copytree(directory, directory.with_name("backup"))
+    time.sleep(BACKUP_AGE_SECONDS)
+    processes.kill_validators(victims)
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_name("backup").rename(directory)
+
+
 def create_backup_fault(*restart_flags: str) -> Injector:
     @contextmanager
     def restore_backups(
         processes: Processes, victims: list[int], rng: random.Random
     ) -> Iterator[None]:
-        directories = [processes.get_data_directory(index) for index in victims]
-        with pause_processes(processes, victims, rng):
-            for directory in directories:
-                shutil.copytree(directory, directory.with_name("backup"))
-        time.sleep(BACKUP_AGE_SECONDS)
-        processes.kill_validators(victims)
-        for directory in directories:
-            shutil.rmtree(directory)
-            directory.with_name("backup").rename(directory)
+        restore_disks(processes, victims, rng)
         yield
         processes.start_validators(victims, *restart_flags)
 
@@ -147,6 +169,18 @@ def add_interrupted_starts(injector: Injector) -> Injector:
             yield
 
     return interrupt_starts
+
+
+@contextmanager
+def wipe_objects(processes: Processes, victims: list[int], _: random.Random) -> Iterator[None]:
+    processes.store.delete_objects(victims)
+    yield
+
+
+@contextmanager
+def corrupt_objects(processes: Processes, victims: list[int], rng: random.Random) -> Iterator[None]:
+    processes.store.damage_objects(victims, rng)
+    yield
 
 
 # "tolerated" leaves exactly a quorum, "blocking" one fewer, and "supermajority" is a quorum.
@@ -181,6 +215,21 @@ def create_degradation(injector: Injector, scope: Scope, setup: Setup) -> FaultK
     return FaultKind(injector, scope, setup, "continue", are_victims_available=scope == "all")
 
 
+def create_store_fault(injector: Injector, scope: Scope = "all") -> FaultKind:
+    """No vote and no new receipt waits for the object store."""
+    return FaultKind(injector, scope, payments="continue", are_victims_available=scope == "all")
+
+
+STORE_FAULTS = {
+    "kill-store": create_store_fault(lambda processes, *_: processes.store.kill_server()),
+    "pause-store": create_store_fault(lambda processes, *_: processes.store.pause_server()),
+    "slow-store": create_store_fault(lambda processes, *_: processes.store.set_mode("slow")),
+    "unreliable-store": create_store_fault(
+        lambda processes, *_: processes.store.set_mode("unreliable")
+    ),
+    "wipe-store": create_store_fault(wipe_objects, "tolerated"),
+    "corrupt-store": create_store_fault(corrupt_objects, "tolerated"),
+}
 CLOCK_STEPS: dict[str, tuple[Scope, int]] = {
     "ahead": ("supermajority", 8 * HOUR_SECONDS),
     "ahead-all": ("all", YEAR_SECONDS),
@@ -202,6 +251,9 @@ FAULT_KINDS = {
     "crash-loop": FaultKind(add_interrupted_starts(kill_processes), "all"),
     "interrupted-wipe": FaultKind(add_interrupted_starts(wipe_disks), "tolerated"),
     WIPE_QUORUM: FaultKind(wipe_too_many_disks, "blocking"),
+    RESTORE_ALL: FaultKind(restore_all_disks, "all"),
+    **STORE_FAULTS,
+    "read-errors": FaultKind(fail_reads, "tolerated", install_disk_shim, "continue"),
     "blocked-sync": FaultKind(block_syncs, "tolerated", install_disk_shim, "continue"),
     "blocked-sync-all": FaultKind(block_syncs, "all", install_disk_shim),
     "forget-peers": FaultKind(forget_peers, "all", install_proxy),
@@ -226,7 +278,9 @@ FAULT_KINDS = {
 }
 # A setup changes the whole run, and a new generation stops every client.
 DEFAULT_FAULTS = [
-    name for name, kind in FAULT_KINDS.items() if name != WIPE_QUORUM and not kind.setup
+    name
+    for name, kind in FAULT_KINDS.items()
+    if name not in (WIPE_QUORUM, RESTORE_ALL, *STORE_FAULTS) and not kind.setup
 ]
 
 
@@ -243,7 +297,8 @@ def inject_fault(
     A fault during which payments continue also lasts until `probe` has made one or timed out.
     """
     kind, genesis = FAULT_KINDS[name], processes.network.genesis
-    tolerated = genesis.max_absent - len(processes.byzantine)
+    attackers = processes.byzantine.intersection(processes.network.list_members())
+    tolerated = genesis.max_absent - len(attackers)
     victim_count = {
         "tolerated": tolerated,
         "blocking": tolerated + 1,
@@ -268,4 +323,6 @@ def inject_fault(
     fault = Fault(name=name, validators=unavailable, start=start, end=end, payments=kind.payments)
     if offset_seconds:
         fault["clock_offset_seconds"] = offset_seconds
+    if name == RESTORE_ALL:
+        fault["kept_height"] = processes.network.read_kept_height()
     return fault

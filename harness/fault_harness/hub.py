@@ -72,7 +72,7 @@ class Hub:
         with self._lock:
             if status == http.client.OK:
                 exchange["receipt"] = convert_receipt(text)
-                write_json_line(self._history, exchange["receipt"])
+                write_json_line(self._history, {**exchange["receipt"], "time": exchange["time"]})
             else:
                 exchange["error"] = text
             write_json_line(self._exchanges, exchange)
@@ -115,5 +115,10 @@ def run_hub(services: Services, records: Path, stop: Event, abort: Event) -> Non
                     start_payment(reference, 0, GATEWAYS)
             if (repeated := random.randint(1, reference)) % CONTESTED_PERIOD:
                 start_payment(repeated, 0, GATEWAYS)
+        for payment in payments:
+            payment.result()
+        # A restored state file, or a generation that has lost blocks, shows only in a repeat.
+        for repeated in range(1, reference if services.ledger else 0):
+            start_payment(repeated, 0, GATEWAYS)
         for payment in payments:
             payment.result()

@@ -18,6 +18,9 @@ from .records import Genesis, HarnessError, Sample
 HTTP_TIMEOUT_SECONDS = 2.0
 POLL_INTERVAL_SECONDS = 0.25
 WAIT_TIMEOUT_SECONDS = 180
+# The ports after the last founder's that stay free for joiners.
+JOINER_PORT_COUNT = 9
+SERVICE_PORT_NAMES = ("gateway-0", "gateway-1", "observer", "store", "database")
 SAMPLED_METRICS = re.compile(
     r"\n(morrow_(?:voting|ready|healthy|whole|safe_to_stop|first_height)|process_\w+) (\S+)"
 )
@@ -31,6 +34,15 @@ class Network:
         self.directory = directory
         self.genesis = Genesis.load(directory)
         self._nodes = {node["index"]: node for node in self.read_nodes()}
+        self._last_founder = max(self._nodes)
+
+    def get_service_port(self, name: str) -> int:
+        last_port = self.create_http_connection(self._last_founder).port
+        return last_port + JOINER_PORT_COUNT + 1 + SERVICE_PORT_NAMES.index(name)
+
+    def list_members(self) -> list[int]:
+        """Unlike `list_validators`, this omits the removed ones."""
+        return sorted(node["index"] for node in self.read_nodes())
 
     def read_nodes(self) -> list[dict[str, Any]]:
         """Returns the node list that a new client would use."""
@@ -58,6 +70,11 @@ class Network:
     def count_generations(self) -> int:
         """A client may stop only if this number has risen since its start."""
         return len(json.loads((self.directory / "genesis.json").read_text()).get("generations", ()))
+
+    def read_kept_height(self) -> int:
+        """Returns the last height that the latest generation has kept."""
+        generation = json.loads((self.directory / "genesis.json").read_text())["generations"][-1]
+        return int(generation["generation"]["kept"]["certified"]["header"]["height"])
 
     def prepare_records(self, records: Path) -> None:
         records.mkdir(parents=True, exist_ok=True)

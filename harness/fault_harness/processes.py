@@ -14,6 +14,7 @@ from typing import Self
 from .network import Network
 from .proxy import Proxy
 from .records import HarnessError
+from .store import ObjectStore
 
 TERMINATION_TIMEOUT_SECONDS = 60
 PORTS_PER_VALIDATOR = 3
@@ -64,6 +65,8 @@ class Processes:
 
     # Set only in runs with a connection fault.
     proxy: Proxy
+    # Set only in runs with an archive.
+    store: ObjectStore
 
     def __init__(
         self,

@@ -8,10 +8,11 @@ from pathlib import Path
 from typing import Any, Literal, NotRequired, TextIO, TypedDict
 
 MAX_EXAMPLES_PER_RULE = 5
-# How far an id's creation time may be ahead of both block time and the network clock.
 WIPE_QUORUM = "wipe-quorum"
+RESTORE_ALL = "restore-all"
 # In the error with which every command stops at a new generation.
 GENERATION_ENDED = "the generation ended"
+# How far an id's creation time may be ahead of both block time and the network clock.
 MAX_ID_LEAD_MS = 30_000
 MIN_STEP_BUDGET_MS = 30_000
 RESUMPTION_LIMIT_SECONDS = 60
@@ -120,6 +121,36 @@ class Fault(TypedDict):
     clock_offset_seconds: NotRequired[int]
     # The other validators whose disks held the old blocks just after `end`.
     log_holders: NotRequired[list[int]]
+    # A generation that began after `end` has withdrawn the blocks above this height.
+    kept_height: NotRequired[int]
+
+
+class LedgerSample(TypedDict):
+    """The sinks' cursor and table in one snapshot: one line of `ledger-samples.jsonl`."""
+
+    time: float
+    height: int
+    row_count: int
+
+
+@dataclass(frozen=True)
+class Withdrawals:
+    """The blocks that the generations of `faults` were allowed to withdraw."""
+
+    faults: list[Fault]
+
+    def is_withdrawn(self, height: int, seen_at: float) -> bool:
+        """Returns whether the block that a client had at the Unix time `seen_at` is withdrawn."""
+        return any(
+            seen_at < f["end"] and height > f.get("kept_height", height) for f in self.faults
+        )
+
+    def is_result_withdrawn(self, result: Result) -> bool:
+        """`bench load` records no time, but never sends an id in two generations."""
+        if result.get("height") is None:
+            return False
+        seen_at = result["time"] if "time" in result else get_creation_seconds(result["id"])
+        return self.is_withdrawn(result["height"], seen_at)
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,9 @@
 import logging
 import os
 import random
+import shutil
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -17,8 +19,10 @@ from typing import Any
 
 from .collect import collect_reference, collect_validator
 from .epoch_change import EPOCH_CHANGES, change_epoch
-from .faults import FAULT_KINDS, inject_fault
+from .faults import FAULT_KINDS, STORE_FAULTS, inject_fault
+from .file_payer import run_file_payer
 from .hub import run_hub
+from .ledger import start_ledger
 from .monitor import monitor_network
 from .network import POLL_INTERVAL_SECONDS, Network
 from .probe import open_probe, probe_network
@@ -26,6 +30,7 @@ from .processes import Processes, create_network
 from .records import WIPE_QUORUM, Fault, HarnessError, Report, write_json_line
 from .rolling_wipe import ROLLING_WIPE, SLOW_CATCH_UP_SETTING, wipe_in_turn
 from .services import Services
+from .store import ARCHIVE_URL, RETENTION_HOURS, ObjectStore
 
 logger = logging.getLogger(__name__)
 
@@ -54,11 +59,16 @@ class RunOptions:
     seed: int
     has_audit: bool
     has_services: bool
+    has_bank: bool
+    has_archive: bool
 
 
 def run_network(records: Path, options: RunOptions) -> Report:
     """Fills `records`, and returns the report of the audit, which needs the running network."""
+    if not options.has_archive and not STORE_FAULTS.keys().isdisjoint(options.fault_names):
+        raise HarnessError("a fault of the object store needs --archive")
     init_flags = (
+        *(("--archive-url", ARCHIVE_URL) if options.has_archive else ()),
         *("--transfer-lifetime-ms", str(options.transfer_lifetime_ms)),
         *("--block-interval-ms", str(options.block_interval_ms)),
         *(() if options.quorum is None else ("--quorum", str(options.quorum))),
@@ -71,6 +81,11 @@ def run_network(records: Path, options: RunOptions) -> Report:
         Processes(network, records, prefix, options.byzantine, options.behavior) as processes,
         ExitStack() as stack,
     ):
+        if options.has_archive:
+            processes.store = stack.enter_context(ObjectStore(network))
+            for environment in processes.environments.values():
+                environment.update(processes.store.environment)
+            network.add_setting(f"retention_hours = {RETENTION_HOURS}")
         kinds = [kind for name, kind in FAULT_KINDS.items() if name in options.fault_names]
         for setup in {kind.setup for kind in kinds if kind.setup}:
             stack.enter_context(setup(processes))
@@ -78,11 +93,16 @@ def run_network(records: Path, options: RunOptions) -> Report:
             network.add_setting(SLOW_CATCH_UP_SETTING)
         processes.start_validators(network.list_validators())
         network.wait_until_recovered(network.list_validators(options.byzantine))
-        services = stack.enter_context(Services(network, records)) if options.has_services else None
+        ledger = stack.enter_context(start_ledger(network, records)) if options.has_bank else None
+        services = None
+        if options.has_services:
+            services = stack.enter_context(Services(network, records, ledger, options.has_archive))
         run_workload(processes, services, records, options)
         honest = network.list_validators(options.byzantine)
         logger.info("collecting %d logs", len(honest))
         last_height = collect_logs(network, records, options.byzantine)
+        if ledger:
+            ledger.collect_rows(last_height)
         if services:
             services.collect_observer(last_height)
             services.check_running()
@@ -109,7 +129,7 @@ def run_workload(
 ) -> None:
     network = processes.network
     faults_finished, load_finished = Event(), Event()
-    with ThreadPoolExecutor(6) as pool:
+    with ThreadPoolExecutor(8) as pool:
         byzantine, interval = options.byzantine, options.sample_interval_seconds
         monitor = pool.submit(monitor_network, network, records, byzantine, interval, load_finished)
         probe = pool.submit(probe_network, network, records, byzantine, load_finished)
@@ -144,6 +164,11 @@ def start_service_tasks(
         pool.submit(services.kill_repeatedly, rng, stop),
         pool.submit(run_hub, services, services.records, stop, abort),
     ]
+    if services.ledger:
+        tasks += [
+            pool.submit(services.ledger.sample_repeatedly, rng, stop),
+            pool.submit(run_file_payer, services.network, services.records, rng, stop),
+        ]
     if has_python_client:
         from .python_probe import run_python_probe
 
@@ -158,21 +183,25 @@ def run_load(
 
     `abort` kills the current run. One that a new generation stops is repeated with the same ids.
     """
-    id_flags: list[str] = []
+    flags = [f"--directory={network.directory}"]
     is_repeat = False
     for number in count():
         if WIPE_QUORUM in options.fault_names and not is_repeat:
-            id_flags = [
+            # The traffic of a seed depends on the node list, which a change of members replaces.
+            directory = Path(tempfile.mkdtemp(dir=network.directory))
+            shutil.copy(network.directory / "nodes.json", directory)
+            (directory / "genesis.json").symlink_to("../genesis.json")
+            flags = [
+                f"--directory={directory}",
                 f"--seed={random.getrandbits(63)}",
                 f"--id-time-ms={time.time_ns() // 10**6}",
             ]
         command = [
-            *(str(network.binary), "bench", "load", "--directory", str(network.directory)),
+            *(str(network.binary), "bench", "load", *flags),
             *("--rate", str(options.rate), "--duration", str(options.duration_seconds)),
             *("--retry-fraction", str(options.retry_fraction), "--json"),
             *("--memo-bytes", str(options.memo_bytes)),
             *("--timeout", str(options.load_timeout_seconds)),
-            *id_flags,
             *("--history", str(records / f"history-{number}.jsonl")),
         ]
         report, generation_count = records / f"load-{number}.json", network.count_generations()

@@ -1,39 +1,52 @@
-"""Two gateways with one account key, and an observer, on the client's machine."""
+"""Two gateways with one account key, an observer and two sinks, on the client's machine."""
 
 import json
 import random
 import secrets
 import shutil
 import signal
+import sqlite3
 import subprocess
+import time
+from contextlib import closing
 from pathlib import Path
 from threading import Event, RLock
 from typing import Self
 
 from .collect import write_digests
+from .ledger import Ledger
 from .network import Network
 from .records import GENERATION_ENDED, HarnessError
+from .store import ARCHIVE_URL, RETENTION_HOURS
 
 GATEWAYS = ("gateway-0", "gateway-1")
 OBSERVER = "observer"
-SERVICES = (*GATEWAYS, OBSERVER)
-# The ports after the last founder's that stay free for joiners.
-JOINER_PORT_COUNT = 9
+SERVERS = (*GATEWAYS, OBSERVER)
+SINKS = ("sink-0", "sink-1")
+MAX_PAUSE_SECONDS = 6
 MAX_KILL_INTERVAL_SECONDS = 12
 STOP_TIMEOUT_SECONDS = 20
 
 
 class Services:
-    def __init__(self, network: Network, records: Path) -> None:
+    """With a `ledger`, the sinks run too, and every service is also paused and restored."""
+
+    def __init__(
+        self,
+        network: Network,
+        records: Path,
+        ledger: Ledger | None = None,
+        has_archive: bool = False,
+    ) -> None:
+        self.ledger = ledger
+        self._has_archive = has_archive
+        self._names = (*SERVERS, *SINKS) if ledger else SERVERS
         self.network = network
         self.records = records
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         self._generation_counts: dict[str, int] = {}
         self._lock = RLock()
-        last_port = network.create_http_connection(network.list_validators()[-1]).port
-        self.ports = {
-            name: port for port, name in enumerate(SERVICES, last_port + JOINER_PORT_COUNT + 1)
-        }
+        self.ports = {name: network.get_service_port(name) for name in SERVERS}
         self.token = secrets.token_hex()
         directory = network.directory
         (directory / "token").touch(mode=0o600)
@@ -47,7 +60,7 @@ class Services:
         self.account: str = json.loads(key.read_text())["public_key"]
 
     def __enter__(self) -> Self:
-        for name in SERVICES:
+        for name in self._names:
             self._start_service(name)
         return self
 
@@ -62,10 +75,17 @@ class Services:
         role = ["gateway", f"--key={directory / name}.key", f"--token-file={directory / 'token'}"]
         if name == OBSERVER:
             role = ["observe", f"--data-directory={directory / name}"]
-        command = [
-            *(str(self.network.binary), *role, "--directory", str(directory)),
-            *("--listen", f"127.0.0.1:{self.ports[name]}"),
-        ]
+            if self._has_archive:
+                role += [
+                    f"--archive-url={ARCHIVE_URL}/{name}",
+                    f"--archive-key={directory / name}.key",
+                    f"--retention-hours={RETENTION_HOURS}",
+                ]
+        if name in SERVERS:
+            role.append(f"--listen=127.0.0.1:{self.ports[name]}")
+        elif self.ledger:
+            role = self.ledger.sink_arguments
+        command = [str(self.network.binary), *role, "--directory", str(directory)]
         with (self.records / f"{name}.log").open("ab") as log:
             # `nohup` keeps a SIGHUP from ending a process that has yet to install its handler.
             self._running[name] = subprocess.Popen(["nohup", *command], stdout=log, stderr=log)
@@ -84,7 +104,7 @@ class Services:
     def restart_outdated(self) -> None:
         """Expects each service of an ended generation to stop by itself, and starts it again."""
         with self._lock:
-            for name in filter(self._is_outdated, SERVICES):
+            for name in filter(self._is_outdated, self._names):
                 code = self._running[name].wait(STOP_TIMEOUT_SECONDS)
                 last_line = (self.records / f"{name}.log").read_text().splitlines()[-1]
                 if code != 1 or GENERATION_ENDED not in last_line:
@@ -100,11 +120,35 @@ class Services:
         """Kills and restarts a random service at random times, until `stop` is set."""
         while not stop.wait(rng.uniform(0, MAX_KILL_INTERVAL_SECONDS)):
             self.check_running()
-            name = rng.choice(SERVICES)
+            name = rng.choice(self._names)
+            action = rng.choice(["kill", "pause", "restore"]) if self.ledger else "kill"
             with self._lock:
-                self._running[name].kill()
-                self._running[name].wait()
+                process = self._running[name]
+                if action == "pause":
+                    process.send_signal(signal.SIGSTOP)
+                    time.sleep(rng.uniform(0, MAX_PAUSE_SECONDS))
+                    process.send_signal(signal.SIGCONT)
+                    continue
+                process.kill()
+                process.wait()
+                if action == "restore":
+                    self._restore_files(name)
                 self._start_service(name)
+
+    def _restore_files(self, name: str) -> None:
+        """Wipes the observer. A gateway gets the backup that the last call took of either one."""
+        directory = self.network.directory
+        if name == OBSERVER:
+            shutil.rmtree(directory / name, ignore_errors=True)
+        elif name in GATEWAYS:
+            state, backup = directory / f"{name}.key.state", directory / "backup.state"
+            next_backup = directory / "next-backup.state"
+            next_backup.touch(mode=0o600)
+            with closing(sqlite3.connect(state)) as connection:
+                connection.execute("VACUUM INTO ?", [str(next_backup)])
+            if backup.exists():
+                shutil.copy(backup, state)
+            next_backup.replace(backup)
 
     def collect_observer(self, last_height: int) -> None:
         flags = [

@@ -56,6 +56,7 @@ def install_disk_shim(processes: Processes) -> Iterator[None]:
             BLOCKED_PATH=str(directory / "blocked"),
             TRIGGER_PATH=str(directory / "trigger"),
             SYNC_DELAY_LINK=str(directory / "sync-delay"),
+            READ_ERROR_PATH=str(directory / "read-error"),
             FILE_PATTERN=str(processes.get_data_directory(index).resolve()),
         )
     yield
@@ -64,6 +65,11 @@ def install_disk_shim(processes: Processes) -> Iterator[None]:
 def get_sync_trigger(processes: Processes, index: int) -> Path:
     """Returns the file whose existence blocks every sync of validator `index`."""
     return Path(processes.environments[index]["TRIGGER_PATH"])
+
+
+def get_read_error_trigger(processes: Processes, index: int) -> Path:
+    """Returns the file whose existence fails half of the reads of validator `index`."""
+    return Path(processes.environments[index]["READ_ERROR_PATH"])
 
 
 def get_sync_delay_link(processes: Processes, index: int) -> Path:

@@ -6,6 +6,7 @@
 // BLOCKED_CALL: "sync" or "read". Instead of failing, each such call creates the file BLOCKED_PATH
 // and blocks while the trigger file exists.
 // SYNC_DELAY_LINK: while this symbolic link exists, its target is each sync's delay in milliseconds.
+// READ_ERROR_PATH: while this file exists, half of the reads of a matching path fail with EIO.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -25,16 +26,16 @@ static void log_call(const char *name, int descriptor, size_t byte_count) {
     }
 }
 
-static int is_triggered(int descriptor) {
+static int is_triggered(const char *variable, int descriptor) {
     char link[64], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    return getenv("TRIGGER_PATH") && access(getenv("TRIGGER_PATH"), F_OK) == 0 &&
+    return getenv(variable) && access(getenv(variable), F_OK) == 0 &&
            readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FILE_PATTERN"));
 }
 
 static void block_call(const char *name, int descriptor) {
     const char *blocked_call = getenv("BLOCKED_CALL");
-    while (blocked_call && strcmp(blocked_call, name) == 0 && is_triggered(descriptor)) {
+    while (blocked_call && strcmp(blocked_call, name) == 0 && is_triggered("TRIGGER_PATH", descriptor)) {
         close(creat(getenv("BLOCKED_PATH"), 0600));
         usleep(20000);
     }
@@ -51,7 +52,8 @@ static void delay_sync(void) {
 static int sync_file(long call_number, int descriptor) {
     delay_sync();
     block_call("sync", descriptor);
-    if (getenv("ERROR_NUMBER") && is_triggered(descriptor) && unlink(getenv("TRIGGER_PATH")) == 0) {
+    if (getenv("ERROR_NUMBER") && is_triggered("TRIGGER_PATH", descriptor) &&
+        unlink(getenv("TRIGGER_PATH")) == 0) {
         errno = atoi(getenv("ERROR_NUMBER"));
         return -1;
     }
@@ -70,5 +72,9 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t byte_count, off64_t o
 
 ssize_t pread64(int descriptor, void *bytes, size_t byte_count, off64_t offset) {
     block_call("read", descriptor);
+    if (is_triggered("READ_ERROR_PATH", descriptor) && random() % 2) {
+        errno = EIO;
+        return -1;
+    }
     return syscall(SYS_pread64, descriptor, bytes, byte_count, offset);
 }
