@@ -2,14 +2,16 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
+use std::time::Duration;
 
 use morrow_client::get_unix_ms;
-use morrow_payments::{FilePayment, Order, Origin, Payer, PayerConfig, Payment, PaymentStatus};
+use morrow_payments::PaymentStatus;
 use morrow_types::TransferId;
 use rustix::process::Signal;
 
 use crate::client_support::parse_json_lines;
-use crate::payments::{Account, CREATED};
+use crate::observer::OBSERVER;
+use crate::payments::Account;
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
 const SUBMIT_FILE: &str =
@@ -257,36 +259,11 @@ fn rerun_after_an_outage_replaces_expired_ids() {
         TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
     let account = Account::generate_before_slot_end(&network, "bank");
     let submit = account.write_rows(&network, 1..=50);
-    let (runtime, created) = (
-        tokio::runtime::Runtime::new().unwrap(),
-        CREATED.parse().unwrap(),
-    );
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
-    let config = PayerConfig {
-        timeout: Some(std::time::Duration::from_secs(10)),
-        ..PayerConfig::default()
-    };
-    let state_file = account.open_state_file(&network, &format!("{}.key.state", account.name));
-    let payer = Payer::new(network.create_client(), state_file.unwrap(), config);
-    let orders = (1..=50).map(|amount| Order {
-        reference: format!("r{amount}").parse().unwrap(),
-        payment: Payment {
-            receiver: account.key,
-            amount,
-            currency: "EUR".parse().unwrap(),
-            memo: Vec::new(),
-        },
-        origin: Origin::File { created },
-        is_repeat_allowed: false,
-    });
+    let payer = account.create_payer(&network, Duration::from_secs(10));
     // The check needs a running network, so the outage starts after it.
-    let file = runtime
-        .block_on(FilePayment::check_file(
-            &payer,
-            [Ok(orders.collect())],
-            created,
-        ))
-        .unwrap();
+    let file = runtime.block_on(account.check_rows(&payer, 1..=50));
     for index in 1..4 {
         network.stop_validator(index, Signal::KILL);
     }
@@ -309,6 +286,25 @@ fn rerun_after_an_outage_replaces_expired_ids() {
         rows.iter()
             .all(|row| { sent_ids.iter().all(|id| row["id"] != *id) })
     );
+    assert_each_paid_once(&network, 50);
+}
+
+/// An observer serves the file's check, and orders nothing.
+#[test]
+fn file_without_receipts_prints_its_attempts_and_a_rerun_pays_once() {
+    let mut network = TestNetwork::start(&[]);
+    network.start_observer("");
+    let submit = Account::generate(&network, "bank").write_rows(&network, 1..=50);
+    let observer_flag = network.get_node_flag(OBSERVER);
+    let output = network.run_client(&format!("{submit} {observer_flag} --timeout 15 --json"));
+    assert_failure(&output, 1, "Run the same command again");
+    let rows = parse_json_lines(&output.stdout);
+    assert_eq!(rows.len(), 50);
+    assert!(
+        (rows.iter()).all(|row| row["status"] == "unknown" && row["id"].is_string()),
+        "{output:?}"
+    );
+    network.run_json(&submit);
     assert_each_paid_once(&network, 50);
 }
 

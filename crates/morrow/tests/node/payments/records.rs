@@ -2,11 +2,46 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
+use morrow_payments::{FilePayment, Order, Origin, Payer, PayerConfig, Payment, PaymentStatus};
 use rustix::process::Signal;
 
-use super::{Account, HEADER, SHORT_LIFETIME, wait_for_time};
+use super::{Account, CREATED, HEADER, SHORT_LIFETIME, wait_for_time};
 use crate::support::{TestNetwork, assert_failure};
+
+impl Account {
+    pub fn create_payer(&self, network: &TestNetwork, timeout: Duration) -> Payer {
+        let config = PayerConfig {
+            timeout: Some(timeout),
+            ..PayerConfig::default()
+        };
+        let state_file = self.open_state_file(network, &format!("{}.key.state", self.name));
+        Payer::new(network.create_client(), state_file.unwrap(), config)
+    }
+
+    /// Checks the file that [`Self::write_rows`] writes for `amounts`, and sends nothing.
+    pub async fn check_rows<'a>(
+        &self,
+        payer: &'a Payer,
+        amounts: impl Iterator<Item = u64>,
+    ) -> FilePayment<'a> {
+        let created = CREATED.parse().unwrap();
+        let orders = amounts.map(|amount| Order {
+            reference: format!("r{amount}").parse().unwrap(),
+            payment: Payment {
+                receiver: self.key,
+                amount,
+                currency: "EUR".parse().unwrap(),
+                memo: Vec::new(),
+            },
+            origin: Origin::File { created },
+            is_repeat_allowed: false,
+        });
+        let check = FilePayment::check_file(payer, [Ok(orders.collect())], created);
+        check.await.unwrap()
+    }
+}
 
 #[test]
 fn restored_state_file_pays_nothing_again() {
@@ -92,6 +127,48 @@ fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
     network.start_validators(2..4);
     let statuses: Vec<_> = clients.iter_mut().map(|it| it.wait().unwrap()).collect();
     assert!(statuses.iter().all(|it| it.success()), "{statuses:?}");
+    account.assert_paid(&network, 1..=20);
+}
+
+#[test]
+fn copy_pays_once_while_the_attempts_of_a_file_are_in_flight() {
+    let mut network =
+        TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
+    let account = Account::generate_before_slot_end(&network, "bank");
+    let slot_end_ms = account.get_slot_end_ms(&network);
+    fs::copy(&account.state_path, network.directory.path().join("copy")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let payer = account.create_payer(&network, Duration::from_secs(120));
+    let file = runtime.block_on(account.check_rows(&payer, 1..=20));
+    for index in 2..4 {
+        network.stop_validator(index, Signal::TERM);
+    }
+    let wait_for_attempts = |network: &TestNetwork, count| {
+        crate::support::wait_until(&format!("{count} attempts are pending"), || {
+            let get_count = |index| network.get_metric(index, "morrow_pending_transfers");
+            get_count(0) + get_count(1) >= count
+        });
+    };
+    std::thread::scope(|scope| {
+        let payment = scope.spawn(|| runtime.block_on(file.pay_chunk(&file.get_chunks()[0])));
+        wait_for_attempts(&network, 20.0);
+        wait_for_time(slot_end_ms);
+        let clients = Vec::from_iter((1..=20).map(|amount| {
+            let line = account.format_single(&format!("r{amount}"), amount);
+            let line = format!("{line} --state copy {}", network.get_node_flag(1));
+            let mut command = network.create_client_command(&line);
+            command.stdout(Stdio::null()).spawn().unwrap()
+        }));
+        wait_for_attempts(&network, 40.0);
+        network.start_validators(2..4);
+        let statuses = payment.join().unwrap().unwrap();
+        let is_paid = |status: &PaymentStatus| matches!(status, PaymentStatus::Paid { .. });
+        assert!(statuses.iter().all(is_paid), "{statuses:?}");
+        for mut client in clients {
+            assert!(client.wait().unwrap().success());
+        }
+    });
     account.assert_paid(&network, 1..=20);
 }
 
