@@ -54,6 +54,7 @@ class Observations(NamedTuple):
     samples: dict[int, list[Sample]]
     faults: list[Fault]
     headers: list[Header]
+    withdrawals: Withdrawals
 
 
 def read_samples(records: Path, byzantine: frozenset[int]) -> dict[int, list[Sample]]:
@@ -70,12 +71,14 @@ def read_samples(records: Path, byzantine: frozenset[int]) -> dict[int, list[Sam
 
 def check_records(records: Path, options: CheckOptions, report: Report) -> None:
     """Adds to `report`. A missing file raises OSError, so that it cannot pass unnoticed."""
-    observations = Observations(
-        Genesis.load(records),
-        read_samples(records, options.byzantine),
-        list(read_json_lines(records / "faults.jsonl")),
-        list(read_json_lines(records / "headers.jsonl")),
-    )
+    faults: list[Fault] = list(read_json_lines(records / "faults.jsonl"))
+    withdrawals = Withdrawals([fault for fault in faults if "kept_height" in fault])
+    samples = {
+        index: [s for s in series if not withdrawals.is_withdrawn(s["finalized_height"], s["time"])]
+        for index, series in read_samples(records, options.byzantine).items()
+    }
+    headers = list(read_json_lines(records / "headers.jsonl"))
+    observations = Observations(Genesis.load(records), samples, faults, headers, withdrawals)
     if "history" in options.groups:
         check_clients(records, observations, options, report)
     if "validators" in options.groups:
@@ -85,10 +88,9 @@ def check_records(records: Path, options: CheckOptions, report: Report) -> None:
 def check_clients(
     records: Path, observations: Observations, options: CheckOptions, report: Report
 ) -> None:
-    genesis, samples, faults, headers = observations
+    genesis, samples, faults, headers, withdrawals = observations
     block_times = list_block_times(merge_samples(samples), len(headers))
     clock_bounds = bound_network_clocks(block_times, faults)
-    withdrawals = Withdrawals([fault for fault in faults if "kept_height" in fault])
     check_history(records, clock_bounds, bool(options.byzantine), withdrawals, report)
     check_loads(records, options.allows_unacknowledged, list_jump_ranges(faults, genesis), report)
     paths = records.glob("history-probe*.jsonl")
@@ -113,7 +115,7 @@ def check_clients(
 def check_validators(
     records: Path, observations: Observations, options: CheckOptions, report: Report
 ) -> None:
-    genesis, samples, faults, headers = observations
+    genesis, samples, faults, headers, _ = observations
     tolerated_count = genesis.max_absent - len(options.byzantine)
     observers = [OBSERVER] if options.has_services else []
     check_agreement(records, headers, [*samples, *observers], report)

@@ -26,8 +26,10 @@ def drop_withdrawn_exchanges(exchanges: list[Exchange], withdrawals: Withdrawals
 
     def is_withdrawn(exchange: Exchange) -> bool:
         if "receipt" in exchange:
-            return withdrawals.is_withdrawn(exchange["receipt"]["height"], exchange["time"])
-        is_old_conflict = exchange["status"] == HTTPStatus.CONFLICT and exchange["time"] < last_end
+            return withdrawals.is_withdrawn(exchange["receipt"]["height"], exchange["request_time"])
+        is_old_conflict = (
+            exchange["status"] == HTTPStatus.CONFLICT and exchange["request_time"] < last_end
+        )
         return is_old_conflict and exchange["reference"] not in kept_references
 
     return [exchange for exchange in exchanges if not is_withdrawn(exchange)]

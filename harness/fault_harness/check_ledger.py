@@ -5,9 +5,6 @@ from itertools import zip_longest
 
 from .records import Block, LedgerSample, Report, Withdrawals
 
-# A sink of the ended generation stops, and its successor then withdraws the rows.
-MAX_WITHDRAWAL_DELAY_SECONDS = 60
-
 
 def check_ledger(
     rows: Iterable[list[object]],
@@ -29,7 +26,7 @@ def check_ledger(
     sample_count = 0
     for sample in samples:
         height = sample["height"]
-        if not withdrawals.is_withdrawn(height, sample["time"] - MAX_WITHDRAWAL_DELAY_SECONDS):
+        if not withdrawals.is_withdrawn(height, sample["block_time"]):
             sample_count += 1
             if sample["row_count"] != (expected_count := row_counts.get(height)):
                 report.add_violation("ledger-cursor", f"{sample}, expected {expected_count} rows")

@@ -88,7 +88,7 @@ class FilePayer:
                 status="acknowledged",
                 height=answer["height"],
                 sequence=answer["sequence"],
-                time=exchange["time"],
+                request_time=request_time,
             )
             with (self._records / "history-payer.jsonl").open("a") as file:
                 write_json_line(file, exchange["receipt"])

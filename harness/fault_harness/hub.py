@@ -72,7 +72,9 @@ class Hub:
         with self._lock:
             if status == http.client.OK:
                 exchange["receipt"] = convert_receipt(text)
-                write_json_line(self._history, {**exchange["receipt"], "time": exchange["time"]})
+                write_json_line(
+                    self._history, {**exchange["receipt"], "request_time": request_time}
+                )
             else:
                 exchange["error"] = text
             write_json_line(self._exchanges, exchange)

@@ -5,24 +5,26 @@ import random
 import shutil
 import subprocess
 import tempfile
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event
 
 from .network import Network
-from .records import LedgerSample, write_json_line
 
 # Debian keeps the server's programs off the PATH.
 SEARCH_PATH = ":".join([os.environ["PATH"], *map(str, Path("/usr/lib/postgresql").glob("*/bin"))])
 # The server refuses to run as root.
-USER = "nobody" if os.geteuid() == 0 else None
+USER_ID = os.geteuid() or 65534
+# The `user` argument of `subprocess` would fork, which a process with gRPC threads must not.
+USER_PREFIX = ["setpriv", f"--reuid={USER_ID}"]
 SAMPLE_INTERVAL_SECONDS = 1
 FAULT_PROBABILITY = 0.05
-SAMPLE_QUERY = "SELECT height, (SELECT count(*) FROM transfers) FROM sink_cursor"
+SAMPLE_QUERY = """SELECT json_build_object('height', height,
+    'block_time', coalesce(extract(epoch FROM ordered_at), 0),
+    'row_count', (SELECT count(*) FROM transfers)) FROM sink_cursor"""
 ROW_QUERY = """SELECT json_build_array(height, sequence, encode(sender, 'hex'), id, amount)
-    FROM {} WHERE height <= {} ORDER BY sequence"""
+    FROM transfers WHERE height <= {} ORDER BY sequence"""
 
 
 class Ledger:
@@ -34,14 +36,14 @@ class Ledger:
 
     def run_program(self, *command: str) -> str:
         environment = {"PATH": SEARCH_PATH, "PGDATA": "data"}
-        return subprocess.check_output(
-            command,
-            cwd=self._directory,
-            env=environment,
-            user=USER,
-            text=True,
-            stderr=subprocess.PIPE,
-        )
+        with (self._records / "database.log").open("ab") as log:
+            return subprocess.check_output(
+                [*USER_PREFIX, *command],
+                cwd=self._directory,
+                env=environment,
+                stderr=log,
+                text=True,
+            )
 
     def start_server(self) -> None:
         # A crash then loses the latest commits, as a failover to a replica does.
@@ -61,9 +63,7 @@ class Ledger:
             while not stop.wait(SAMPLE_INTERVAL_SECONDS):
                 # The tables exist only once a sink has started.
                 with suppress(subprocess.CalledProcessError):
-                    height, row_count = map(int, self._run_query(SAMPLE_QUERY).split("|"))
-                    sample = LedgerSample(time=time.time(), height=height, row_count=row_count)
-                    write_json_line(file, sample)
+                    file.write(self._run_query(SAMPLE_QUERY))
                 if rng.random() < FAULT_PROBABILITY:
                     self.crash_server()
                     if backup.exists():
@@ -79,15 +79,14 @@ class Ledger:
             *(f"--directory={self._network.directory}", f"--to-height={last_height}"),
         ]
         subprocess.run(command, check=True)
-        rows = self._run_query(ROW_QUERY.format("transfers", last_height))
+        rows = self._run_query(ROW_QUERY.format(last_height))
         (self._records / "ledger-rows.jsonl").write_text(rows)
 
 
 @contextmanager
 def start_ledger(network: Network, records: Path) -> Iterator[Ledger]:
     with tempfile.TemporaryDirectory() as directory:
-        if USER:
-            shutil.chown(directory, USER)
+        shutil.chown(directory, USER_ID)
         ledger = Ledger(network, records, Path(directory))
         ledger.run_program("initdb", "--username=bank", "--auth=trust", "-EUTF8", "--no-sync")
         ledger.start_server()

@@ -42,6 +42,8 @@ class Result(TypedDict):
     sequence: NotRequired[int]
     # When a probe got the answer, in Unix seconds.
     time: NotRequired[float]
+    # When the hub or the file payer sent the request.
+    request_time: NotRequired[float]
     # When a probe created a fresh id, whose own time is later while block time is ahead.
     created: NotRequired[float]
 
@@ -128,8 +130,9 @@ class Fault(TypedDict):
 class LedgerSample(TypedDict):
     """The sinks' cursor and table in one snapshot: one line of `ledger-samples.jsonl`."""
 
-    time: float
     height: int
+    # The timestamp of that block, in Unix seconds.
+    block_time: float
     row_count: int
 
 
@@ -140,7 +143,7 @@ class Withdrawals:
     faults: list[Fault]
 
     def is_withdrawn(self, height: int, seen_at: float) -> bool:
-        """Returns whether the block that a client had at the Unix time `seen_at` is withdrawn."""
+        """Returns whether the block that had `height` at the Unix time `seen_at` is withdrawn."""
         return any(
             seen_at < f["end"] and height > f.get("kept_height", height) for f in self.faults
         )
@@ -149,7 +152,7 @@ class Withdrawals:
         """`bench load` records no time, but never sends an id in two generations."""
         if result.get("height") is None:
             return False
-        seen_at = result["time"] if "time" in result else get_creation_seconds(result["id"])
+        seen_at = result.get("request_time", result.get("time", get_creation_seconds(result["id"])))
         return self.is_withdrawn(result["height"], seen_at)
 
 

@@ -23,7 +23,7 @@ class LedgerTest(unittest.TestCase):
         self.rows: list[list[object]] = [
             [block["height"], *transfer] for block in self.blocks for transfer in block["transfers"]
         ]
-        self.samples = [LedgerSample(time=0, height=2, row_count=4)]
+        self.samples = [LedgerSample(block_time=0, height=2, row_count=4)]
 
     def list_violations(self, withdrawals: Withdrawals = NO_WITHDRAWALS) -> list[str]:
         report = Report()
@@ -44,10 +44,10 @@ class LedgerTest(unittest.TestCase):
             self.assertEqual(self.list_violations(), ["ledger-row"])
 
     def test_cursor_that_differs_from_the_rows_is_reported(self) -> None:
-        self.samples.append(LedgerSample(time=0, height=3, row_count=5))
+        self.samples.append(LedgerSample(block_time=0, height=3, row_count=5))
         self.assertEqual(self.list_violations(), ["ledger-cursor"])
         self.assertEqual(self.list_violations(WITHDRAWALS), [])
-        self.samples[-1]["time"] = GENERATION_SECONDS + 61
+        self.samples[-1]["block_time"] = GENERATION_SECONDS + 1
         self.assertEqual(self.list_violations(WITHDRAWALS), ["ledger-cursor"])
 
     def test_ledger_without_samples_is_reported(self) -> None:
