@@ -139,10 +139,8 @@ fn export_evidence(config_path: &Path) -> Result<()> {
     let copies = read_evidence_copies(disk.clone(), &verifier.network)?;
     let epochs = read_epochs(disk, &verifier.network)?;
     let mut exported_keys = BTreeSet::new();
-    for evidence in stored
-        .iter()
-        .chain(copies.iter().map(|copy| &copy.evidence))
-    {
+    // Two proofs of one offense can differ. The copy comes first, because peers get only that one.
+    for evidence in copies.iter().map(|copy| &copy.evidence).chain(&stored) {
         // A stored vote does not name its epoch, but its identity signature is valid in only one.
         let handovers = epochs.iter().rev().filter_map(EpochRecord::get_handover);
         match handovers

@@ -84,6 +84,34 @@ async fn only_proof_of_an_earlier_epoch_survives_a_wipe_of_its_holder() {
     });
 }
 
+#[cfg(feature = "simulation")]
+#[test]
+fn export_has_the_replicated_one_of_two_proofs_of_an_offense() {
+    let mut network = TestNetwork::initialize(&[]);
+    let export_proofs = |network: &TestNetwork| {
+        network.read_output("evidence export --config validator-0/config.toml")
+    };
+    let [first_proof, second_proof] = ["first", "second"].map(|name| {
+        network.run_script("rm -f validator-?/data/evidence*.log");
+        network.spawn(3, network.create_client_command(ATTACK_COMMAND));
+        network.start_validators(0..3);
+        let series = r#"morrow_offender{offense="invalid-share",validator="3"}"#;
+        network.wait_for_metric(0, series, 1.0);
+        wait_until("both logs have a proof", || {
+            let sizes = network.run_script("stat -c %s validator-0/data/evidence*.log || true");
+            sizes.lines().filter(|size| size.parse::<u64>().unwrap() > 200).count() == 2
+        });
+        network.stop_founders(Signal::KILL);
+        network.run_script(&format!("cd validator-0/data && mv evidence.log ../own.log && cp evidence-copies.log ../{name}.log"));
+        export_proofs(&network)
+    });
+    assert_ne!(first_proof, second_proof);
+    network.run_script(
+        "cd validator-0 && mv own.log data/evidence.log && mv first.log data/evidence-copies.log",
+    );
+    assert_eq!(export_proofs(&network), first_proof);
+}
+
 #[test]
 fn owner_of_a_key_learns_that_a_copy_runs_elsewhere() {
     let mut network = TestNetwork::initialize(&[]);
