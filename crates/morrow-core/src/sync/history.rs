@@ -150,6 +150,7 @@ impl History {
     /// keeps the `pinned` ones in any case.
     pub(crate) fn expire_through(&mut self, height: Height, pinned: &RangeInclusiveSet<u64>) {
         for heights in pinned.gaps(&(0..=height.0)) {
+            self.pruned.remove(heights.clone());
             self.remove_missing(heights);
         }
     }
@@ -252,6 +253,18 @@ mod tests {
         history.add_missing(Height(1)..=Height(9));
         history.expire_through(Height(8), &RangeInclusiveSet::from_iter([3..=4]));
         assert_eq!(history.list_next_heights(12, 3), [9, 4, 3].map(Height));
+    }
+
+    #[test]
+    fn expired_blocks_no_longer_count_as_pruned_by_peers() {
+        let mut history = History::default();
+        history.add_missing(Height(1)..=Height(9));
+        history.record_held_height(ValidatorIndex(1), Height(9), Height(0));
+        history.record_refusals(Height(9), 1);
+        history.abandon_refused(1);
+        assert_eq!(history.get_pruned_count(), 9);
+        history.expire_through(Height(7), &RangeInclusiveSet::new());
+        assert_eq!(history.get_pruned_count(), 2);
     }
 
     #[test]
