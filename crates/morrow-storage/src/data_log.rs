@@ -17,7 +17,7 @@ use crate::log_file::LogFile;
 use crate::manifest::{DroppedBlocks, HistorySegments, Manifest, get_segment_name};
 use crate::permanent_log::PermanentLog;
 use crate::recovery::Replay;
-use crate::retention::{Pruner, find_pruning_height, has_prunable_gap};
+use crate::retention::{Pruner, find_pruning_height, has_prunable_gap, is_pruning_due};
 use crate::store::Store;
 use crate::{BlockReader, StorageError};
 
@@ -74,6 +74,7 @@ impl DataLog {
             unsynced_blocks: Vec::new(),
             unindexed_blocks: BTreeMap::new(),
             bytes_since_manifest: 0,
+            manifest_height: height,
             copied_bytes: 0,
             pruner: Pruner::new(replay.first_files, replay.history.highest_heights),
         };
@@ -112,6 +113,8 @@ struct Writer {
     /// The synced blocks that are not in the index files yet.
     unindexed_blocks: BTreeMap<u64, IndexEntry>,
     bytes_since_manifest: u64,
+    /// The highest block when the manifest was written.
+    manifest_height: u64,
     /// The old batches at the start of `segment`. If they counted toward its size, enough of them
     /// would start a new segment, and be copied again, at every append.
     copied_bytes: u32,
@@ -308,7 +311,9 @@ impl Writer {
         if self.bytes_since_manifest >= options.manifest_interval_bytes
             || self.unindexed_blocks.len() >= options.manifest_interval_blocks
             || self.store.get_catalog().is_manifest_outdated
-            || (has_new_block && has_prunable_gap(&self.store, &self.lane_indexes)?)
+            || (has_new_block
+                && (is_pruning_due(&self.store, self.manifest_height)
+                    || has_prunable_gap(&self.store, &self.lane_indexes)?))
         {
             self.write_manifest()?;
         }
@@ -323,7 +328,7 @@ impl Writer {
         }
         write_index(&store.directory, &self.unindexed_blocks)?;
         self.unindexed_blocks.clear();
-        self.bytes_since_manifest = 0;
+        (self.bytes_since_manifest, self.manifest_height) = (0, self.height);
         let first_height = find_pruning_height(store, &self.lane_indexes)?.unwrap_or(1);
         let mut catalog = store.get_catalog_mut();
         catalog.pin_blocks(&store.network, &self.lane_indexes);

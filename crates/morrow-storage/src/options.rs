@@ -1,10 +1,13 @@
 //! Operator settings and size limits.
 
 use morrow_crypto::Digest;
+use morrow_types::MAX_ID_LEAD_MS;
 
 use crate::DiskSpace;
 
 const DEFAULT_STOP_FREE_BYTES: u64 = 256 << 20;
+/// Pruning may lag behind the retention period by one part in this many.
+const PRUNING_INTERVALS_PER_PERIOD: u64 = 8;
 
 /// Storage settings. They may change between runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +26,9 @@ pub struct Options {
     pub manifest_interval_bytes: u64,
     /// The blocks written between manifests. Retention advances with each manifest.
     pub manifest_interval_blocks: usize,
+    /// The block time after which a manifest and a run of the sender index are written, however few
+    /// blocks have arrived. Retention needs both to advance.
+    pub pruning_interval_ms: u64,
     /// The preallocated size of the vote log, which holds each record twice.
     pub vote_log_bytes: u32,
     /// The limit on the block heads and transfers that readers cache.
@@ -55,6 +61,7 @@ impl Default for Options {
             segment_bytes: 256 << 20,
             manifest_interval_bytes: 64 << 20,
             manifest_interval_blocks: 256,
+            pruning_interval_ms: u64::MAX,
             vote_log_bytes: 2 << 20,
             cache_bytes: 16 << 20,
             has_sender_indexer: false,
@@ -77,6 +84,18 @@ pub enum SpaceLevel {
 }
 
 impl Options {
+    /// Returns the settings of a running validator or observer.
+    pub fn for_node(retention_ms: Option<u64>) -> Self {
+        // The duplicate window is kept in any case, and is longer than `MAX_ID_LEAD_MS`.
+        let retained_ms = retention_ms.unwrap_or(u64::MAX).max(MAX_ID_LEAD_MS);
+        Self {
+            retention_ms,
+            pruning_interval_ms: retained_ms / PRUNING_INTERVALS_PER_PERIOD,
+            has_sender_indexer: true,
+            ..Self::default()
+        }
+    }
+
     /// Returns the free space below which the volume of `space` is `Exhausted`.
     pub(crate) fn get_stop_bytes(&self, space: DiskSpace) -> u64 {
         (self.stop_free_bytes).unwrap_or(DEFAULT_STOP_FREE_BYTES.min(space.total_bytes / 50))

@@ -90,6 +90,15 @@ pub(crate) fn has_prunable_gap(store: &Store, lane_indexes: &[u64]) -> Result<bo
     Ok(find_pruning_height(store, lane_indexes)? > Some(*gap.end()))
 }
 
+/// Returns whether the highest block is `pruning_interval_ms` later than the first one above `height`.
+pub(crate) fn is_pruning_due(store: &Store, height: u64) -> bool {
+    let entries = &store.get_catalog().entries;
+    let (first, last) = (entries.range(height + 1..).next(), entries.last_key_value());
+    first.zip(last).is_some_and(|((_, first), (_, last))| {
+        last.timestamp_ms.saturating_sub(first.timestamp_ms) >= store.options.pruning_interval_ms
+    })
+}
+
 /// Deletes the files that no retained block needs.
 pub(crate) struct Pruner {
     pub first_files: FirstFiles,

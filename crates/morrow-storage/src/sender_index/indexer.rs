@@ -13,6 +13,7 @@ use super::entry::{ENTRY_BYTES, Entry, read_run_entries};
 use super::run::{RUN_NAME_PREFIX, Run};
 use super::transfer::FetchedRun;
 use crate::error::{Result, ignore_damage};
+use crate::retention::is_pruning_due;
 use crate::store::Store;
 use crate::{BlockReader, SpaceLevel, StorageError};
 
@@ -172,7 +173,8 @@ impl SenderIndexer {
         let heights = tail.heights.clone();
         let is_before_gap = heights.end <= highest_height;
         let is_full = tail.entries.len() >= store.options.sender_run_entries
-            || heights.end - heights.start >= self.get_max_tail_blocks();
+            || heights.end - heights.start >= self.get_max_tail_blocks()
+            || is_pruning_due(&store, heights.start - 1);
         if !heights.is_empty() && (is_full || is_before_gap) {
             let mut entries = tail.entries.clone();
             drop(tail);

@@ -510,6 +510,26 @@ fn retention_waits_for_the_sender_index() {
 }
 
 #[test]
+fn node_prunes_on_time_if_blocks_are_far_slower_than_their_interval() {
+    const RETENTION_MS: u64 = 60_000;
+    const BLOCK_GAP_MS: u64 = 2_000;
+    let mut network = create_network();
+    network.parameters.block_interval_ms = 1_000;
+    let (mut chain, options) = (Chain::new(network), Options::for_node(Some(RETENTION_MS)));
+    let mut opened = morrow_storage::open(create_disk(), &network, VALIDATOR, options).unwrap();
+    let mut indexer = morrow_storage::SenderIndexer::new(&opened.reader);
+    for height in 1..=100_u64 {
+        write_records(&mut opened, &chain.add_blocks(1, 1, BLOCK_GAP_MS));
+        indexer.update_index().unwrap();
+        let retained_count = height + 1 - opened.reader.get_first_height().0;
+        assert!(
+            (height.min(61)..=68).contains(&retained_count),
+            "{retained_count} of {height}"
+        );
+    }
+}
+
+#[test]
 fn export_names_retention_if_that_deletes_its_blocks() {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let records = chain.add_blocks(30, 5, 10_000);
