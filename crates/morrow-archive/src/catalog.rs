@@ -79,6 +79,12 @@ impl Archive {
             .get_chunk(start))
     }
 
+    /// Returns the timestamp of the block at `height`, or `None` if the archive does not cover it.
+    pub fn read_timestamp_ms(&self, height: Height) -> Result<Option<u64>> {
+        let chunk = self.read_chunk(LogPosition::from_height(height))?;
+        Ok(chunk.map(|it| it.certified.header.timestamp_ms))
+    }
+
     pub(crate) fn get_object_name(&self, heights: &Range<u64>, suffix: &str) -> String {
         let (first, last) = (heights.start, heights.end - 1);
         format!(

@@ -203,14 +203,18 @@ impl Status {
     }
 
     /// Returns whether f + 1 peers claim a part of the sender index that this validator has yet to fetch.
+    /// It needs none for archived heights, because the archive answers for them.
     pub fn lacks_sender_index(&self) -> bool {
         self.get_inventory(self.index).is_some_and(|own| {
-            let indexed = to_range_set(own.indexed.as_slice());
+            let mut indexed = to_range_set(own.indexed.as_slice());
             let first_known_height = match indexed.first() {
                 None => return false,
                 Some(lowest) if own.indexed.is_full() => lowest.start.max(2) - 1,
                 Some(_) => 1,
             };
+            if let Some(archive) = &own.archive {
+                indexed.extend(to_range_set(archive.heights.as_slice()));
+            }
             (indexed.gaps(&(first_known_height..u64::MAX)))
                 .any(|gap| self.find_fetchable_index(&gap).is_some())
         })

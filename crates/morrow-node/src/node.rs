@@ -130,6 +130,12 @@ async fn open_resources(
     let directory = setup.config.data_directory.clone();
     let disk = Arc::new(spawn_blocking(|| FileDisk::open(directory)).await??);
     let listeners = retry_while_unavailable(async || Listeners::bind(&setup.config)).await?;
+    let archive = retry_while_unavailable(async || {
+        let (setup, config) = (setup.clone(), setup.config.archive.clone());
+        let open = move |it| OpenArchive::open(&it, &setup.genesis, setup.config.sealing.as_ref());
+        spawn_blocking(|| config.map(open).transpose()).await?
+    })
+    .await?;
     let open_storage = move || {
         record_protocol_version(&setup.config, get_protocol_version());
         let guard = DirectoryGuard::check_directory(
@@ -138,9 +144,6 @@ async fn open_resources(
             &setup.network,
             setup.index,
         )?;
-        let archive = (setup.config.archive.as_ref())
-            .map(|config| OpenArchive::open(config, &setup.genesis))
-            .transpose()?;
         let opened = storage::open(disk, &setup, archive.as_ref())?;
         // On a full volume, the first attempt fails, and opening the directory frees space.
         record_protocol_version(&setup.config, get_protocol_version());

@@ -1,7 +1,7 @@
 //! Measures storage on real files: `cargo run --release -p morrow-storage --example measure -- DIR`.
 //!
 //! Further arguments select measurements: `votes`, `base`, `skewed`, `peak`, `largest`, `history`,
-//! `memory`.
+//! `segments`, `memory`.
 
 #![allow(clippy::disallowed_types, reason = "a benchmark reads the clock")]
 
@@ -19,6 +19,7 @@ use chain::{Chain, START_MS, VALIDATOR, create_transfer, find_transfer, write_re
 
 const MEMO_BYTES: usize = 13;
 const BATCHES_PER_SECOND: usize = 2_000;
+const SEGMENTS_PER_DAY: usize = 1_334;
 
 #[derive(Default)]
 struct Samples(Vec<Duration>);
@@ -213,6 +214,33 @@ fn measure_history(path: &Path, block_count: usize) {
     measure_absent(&reader, chain.now_ms);
 }
 
+/// Times a start with as many segments as `day_count` days fill at 20,000 transfers a second.
+/// Each has one small block, because a start reads only the header of an old segment.
+fn measure_segments(path: &Path, day_count: usize) {
+    let segment_count = day_count * SEGMENTS_PER_DAY;
+    println!("{day_count} days in {segment_count} segments");
+    let options = Options {
+        segment_bytes: 1 << 10,
+        ..Options::default()
+    };
+    let (mut opened, mut chain) = (open_directory(path, options), Chain::new(create_network()));
+    for _ in 0..segment_count {
+        let records = chain.add_blocks(1, 1, 65_000);
+        opened.data_log.append(&records[records.len() - 1]).unwrap();
+        chain.blocks.drain(..chain.blocks.len() - 1);
+    }
+    opened.data_log.sync().unwrap();
+    drop(opened);
+    for label in ["cached", "uncached"].repeat(3) {
+        if label == "uncached" {
+            evict_files(path);
+        }
+        let start = Instant::now();
+        open_directory(path, options);
+        println!("  start, {label}: {:.1?}", start.elapsed());
+    }
+}
+
 /// Measures the costs that the simulator pays for each validator.
 fn measure_memory_disk() {
     println!("simulated disk, 4 validators, blocks of 5 transfers");
@@ -249,5 +277,7 @@ fn main() {
     run("largest", &|path| measure_rate(path, 1_200_000, 4, false));
     run("history", &|path| measure_history(path, 1_000));
     run("history", &|path| measure_history(path, 1_000_000));
+    run("segments", &|path| measure_segments(path, 3));
+    run("segments", &|path| measure_segments(path, 30));
     run("memory", &|_| measure_memory_disk());
 }

@@ -15,7 +15,7 @@ use morrow_dkg::{ProposedChange, Roster};
 use morrow_keys::{
     KeyDirectory, MemberKeys, StoredIdentity, get_share_label, list_card_files, load_group_keys,
 };
-use morrow_node::Config;
+use morrow_node::{ArchiveConfig, Config};
 use morrow_storage::{FileDisk, read_epochs};
 use morrow_types::{Change, Configuration, EpochRecord, Genesis, Handover, LogVerifier};
 use serde::{Deserialize, Serialize};
@@ -127,6 +127,10 @@ impl KeyStore {
         if self.keys.identity.is_some() {
             let (path, label) = StoredIdentity::describe_file(&self.key_directory);
             files.push((label.to_owned(), path));
+        }
+        let archive_key = (self.config.archive.as_ref()).and_then(|it| it.key_file.clone());
+        if let Some(path) = archive_key.filter(|path| path.exists()) {
+            files.push((ArchiveConfig::SEALING_LABEL.to_owned(), path));
         }
         let seal_file = |(label, path): (String, PathBuf)| {
             let name = path.display();

@@ -179,9 +179,9 @@ impl RecoveringMember {
     }
 
     fn open_archive(&self) -> Result<Option<OpenArchive>> {
-        let config = self.store.config.archive.as_ref();
-        config
-            .map(|it| OpenArchive::open(it, &self.store.genesis))
+        let (config, genesis) = (&self.store.config, &self.store.genesis);
+        (config.archive.as_ref())
+            .map(|it| OpenArchive::open(it, genesis, config.sealing.as_ref()))
             .transpose()
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use morrow_api::{FULL_MESSAGE_BYTES, MAX_LISTING_WAIT, MAX_MESSAGE_ENTRIES, proto};
+use morrow_archive::Archive;
 use morrow_crypto::Digest;
 use morrow_storage::{BlockReader, ListingQuery};
 use morrow_types::Height;
@@ -47,11 +48,17 @@ pub async fn list_transfers(
     if request.is_timestamp_only {
         let read =
             move |blocks: &BlockReader| Ok(Some((blocks.read_timestamp_ms(start.height)?, 0)));
+        let mut timestamp_ms = blocks.run_read(read).await.flatten();
+        drop(permit);
+        if timestamp_ms.is_none() {
+            let read = move |archive: &Archive| archive.read_timestamp_ms(start.height);
+            timestamp_ms = blocks.read_archive(&client, start.height, read).await.ok();
+        }
         return Ok(Response::new(proto::ListTransfersResponse {
             network_id: Bytes::copy_from_slice(&network_id.0),
             validator_index,
             end: Some(start.into()),
-            start_timestamp_ms: blocks.run_read(read).await.flatten().unwrap_or(0),
+            start_timestamp_ms: timestamp_ms.unwrap_or(0),
             ..Default::default()
         }));
     }

@@ -8,8 +8,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use morrow_crypto::{Digest, PublicKey, SigningKey, hash_parts};
-use morrow_keys::create_secret_file;
-use morrow_service::read_secret_file;
+use morrow_keys::{SealingConfig, create_sealed_file, read_sealed_file};
 use morrow_types::encode;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -35,6 +34,9 @@ pub struct ArchiveConfig {
 }
 
 impl ArchiveConfig {
+    /// Names the wrapping key of `key_file`.
+    pub const SEALING_LABEL: &str = "archive";
+
     /// Returns the default settings for `url`.
     pub fn new(url: ArchiveUrl) -> Self {
         Self {
@@ -45,7 +47,10 @@ impl ArchiveConfig {
         }
     }
 
-    pub(super) fn load_key(&self) -> Result<(PublicKey, Option<SigningKey>)> {
+    pub(super) fn load_key(
+        &self,
+        sealing: Option<&SealingConfig>,
+    ) -> Result<(PublicKey, Option<SigningKey>)> {
         if let Some(signer) = self.signer {
             return Ok((signer, None));
         }
@@ -54,12 +59,10 @@ impl ArchiveConfig {
             .as_ref()
             .context("the archive needs a key file or a signer")?;
         if !path.try_exists()? {
-            create_secret_file(
-                path,
-                Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()) + "\n"),
-            )?;
+            let text = Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()) + "\n");
+            create_sealed_file(path, sealing, Self::SEALING_LABEL, text.as_bytes())?;
         }
-        let seed = <[u8; 32]>::from_hex(read_secret_file(path)?.trim_ascii()).ok();
+        let seed = <[u8; 32]>::from_hex(read_sealed_file(path, sealing)?.trim_ascii()).ok();
         let seed = seed.with_context(|| {
             format!(
                 "{} is not an archive key, expected 64 hex digits",

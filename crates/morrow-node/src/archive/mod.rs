@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use morrow_archive::{Archive, ArchiveOptions, Publisher, StoreError};
+use morrow_keys::SealingConfig;
 use morrow_storage::ArchiveLink;
 use morrow_types::{Genesis, Height};
 use tokio::sync::SetOnce;
@@ -36,9 +37,13 @@ pub struct OpenArchive {
 
 impl OpenArchive {
     /// Creates the key file if it is missing. It sends no request, so an absent store delays no start.
-    pub fn open(config: &ArchiveConfig, genesis: &Genesis) -> Result<Self> {
+    pub fn open(
+        config: &ArchiveConfig,
+        genesis: &Genesis,
+        sealing: Option<&SealingConfig>,
+    ) -> Result<Self> {
+        let (signer, key) = config.load_key(sealing)?;
         let store = Arc::new(RemoteStore::new(&config.url)?);
-        let (signer, key) = config.load_key()?;
         let first_height = config.first_height.map_or(1, u64::from);
         let options = ArchiveOptions {
             first_height,

@@ -91,13 +91,9 @@ impl Replica {
         let archive = (settings
             .archive
             .as_ref()
-            .map(|it| OpenArchive::open(it, genesis)))
+            .map(|it| OpenArchive::open(it, genesis, None)))
         .transpose()?;
-        let mut options = Options {
-            retention_ms: settings.retention_ms,
-            has_sender_indexer: true,
-            ..Options::default()
-        };
+        let mut options = Options::for_node(settings.retention_ms);
         if let Some(archive) = &archive {
             // The store's client blocks, which the caller's runtime does not permit.
             let prepare = || archive.prepare_directory(disk.clone(), &network, options);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_node::{ArchiveConfig, ArchiveUrl, OpenArchive};
+use morrow_node::{ArchiveConfig, ArchiveUrl, Config, OpenArchive};
 use morrow_storage::ArchiveReader;
 use morrow_types::{Genesis, Height, LogVerifier, Network};
 
@@ -29,6 +29,9 @@ pub struct Arguments {
     /// The node's archive key. A missing file is created
     #[arg(long, value_name = "FILE")]
     archive_key: PathBuf,
+    /// The validator's config.toml, whose sealing commands decrypt the archive key
+    #[arg(long, value_name = "FILE")]
+    sealing_config: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -37,7 +40,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         key_file: Some(arguments.archive_key),
         ..ArchiveConfig::new(arguments.archive_url)
     };
-    let (store, verifier) = (OpenArchive::open(&config, &genesis)?, Arc::new(verifier));
+    let sealing = match &arguments.sealing_config {
+        Some(path) => Config::load(path)?.sealing,
+        None => None,
+    };
+    let store = OpenArchive::open(&config, &genesis, sealing.as_ref())?;
+    let verifier = Arc::new(verifier);
     store.archive.load_coverage()?;
     for path in &arguments.archives {
         upload_file(&store, path, &genesis.to_network(), &verifier)

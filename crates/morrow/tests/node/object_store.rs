@@ -223,3 +223,71 @@ fn joiner_fills_its_archive_and_a_full_volume_uploads_before_it_prunes() {
     });
     assert!(network.read_blocks(4, 20) == blocks);
 }
+
+#[test]
+fn validators_that_cannot_fetch_the_sender_index_answer_from_their_archives() {
+    let mut network = create_archiving_network();
+    let account = network.read_output("keygen --output old.key");
+    network.read_output("keygen --output new.key");
+    let submit_payment = |network: &TestNetwork, name: &str, reference: &str| {
+        network.read_output(&format!(
+            "submit --directory . --key {name}.key --reference {reference} --receiver {} --amount 1 --currency EUR --timeout 120",
+            account.trim()
+        ))
+    };
+    submit_payment(&network, "old", "first");
+    let height = network.get_metric(0, "morrow_durable_height") as u64 + 50;
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_pruned(index, height));
+    network.stop_validator(0, Signal::KILL);
+    // Directories with the names of its temporary files fail every download from height 1 on.
+    network.run_script(
+        "rm -r validator-0/data && mkdir -m 700 validator-0/data && cd validator-0/data && seq -f senders-0000000001-%010.0f.bin.tmp 9999 | xargs mkdir",
+    );
+    network.start_validators(0..1);
+    wait_until("a restart is safe", || {
+        (network.get_http(0, "/safez?operation=restart")).is_some_and(|(code, _)| code == 200)
+    });
+
+    // Every member now depends on its archive for the pruned heights.
+    network.stop_founders(Signal::TERM);
+    network.run_script("rm -f validator-?/data/senders-*.bin validator-?/data/timestamps.bin");
+    network.run_script(&format!(
+        "for path in validator-?/data/index-*.bin; do dd if=/dev/zero of=$path bs=32 count={height} conv=notrunc; done"
+    ));
+    network.start_validators(0..VALIDATOR_COUNT);
+    submit_payment(&network, "new", "first");
+    submit_payment(&network, "old", "second");
+}
+
+#[test]
+fn archive_key_is_sealed_like_the_other_keys() {
+    let mut network = create_archiving_network();
+    let read_log_signer = |network: &TestNetwork, index| {
+        network.read_log(index).rsplit("signer=").next().unwrap()[..64].to_owned()
+    };
+    let signer = read_log_signer(&network, 0);
+    network.stop_founders(Signal::TERM);
+    for index in 0..2 {
+        network.run_script(&format!(
+            r#"printf '\n[sealing]\nseal_command = ["base64"]\nunseal_command = ["base64", "-d"]\n' >>validator-{index}/config.toml"#
+        ));
+    }
+    network.read_output("reconfigure seal --config validator-0/config.toml");
+    network
+        .run_script("rm -r validator-1/archive.key store/validator-1 && mkdir store/validator-1");
+    network.start_validators(0..VALIDATOR_COUNT);
+    assert_eq!(read_log_signer(&network, 0), signer);
+    let labels = network.run_script("head -qn 1 validator-[01]/archive.key");
+    assert_eq!(labels, "morrow-sealed-1 archive\n".repeat(2));
+
+    network.read_blocks(0, 1);
+    network.read_output("archive export --data-directory validator-0/data --genesis genesis.json --output blocks.archive");
+    let upload = format!(
+        "archive upload blocks.archive --genesis genesis.json --archive-key validator-0/archive.key --archive-url {}/validator-0",
+        network.get_store_url()
+    );
+    assert_failure(&network.run_client(&upload), 1, "cannot unseal");
+    network.read_output(&format!(
+        "{upload} --sealing-config validator-0/config.toml"
+    ));
+}
