@@ -221,7 +221,7 @@ fn measure_segments(path: &Path, day_count: usize) {
     println!("{day_count} days in {segment_count} segments");
     let options = Options {
         segment_bytes: 1 << 10,
-        ..Options::default()
+        ..Options::for_node(None)
     };
     let (mut opened, mut chain) = (open_directory(path, options), Chain::new(create_network()));
     for _ in 0..segment_count {
@@ -236,8 +236,11 @@ fn measure_segments(path: &Path, day_count: usize) {
             evict_files(path);
         }
         let start = Instant::now();
-        open_directory(path, options);
-        println!("  start, {label}: {:.1?}", start.elapsed());
+        let reader = open_directory(path, options).reader;
+        let start_time = start.elapsed();
+        assert!(reader.check_files().unwrap().is_empty());
+        let check_time = start.elapsed() - start_time;
+        println!("  {label}: start {start_time:.1?}, then the check of all files {check_time:.1?}");
     }
 }
 

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 
 use crate::error::{Result, ignore_damage};
 use crate::frame::Location;
-use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name};
+use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name, parse_index_name};
 use crate::log_file::read_watermark;
-use crate::manifest::{Manifest, get_segment_name};
+use crate::manifest::{Manifest, get_segment_name, parse_segment_name};
 use crate::retention::read_segment_start;
 use crate::store::{Store, to_damage_error};
 use crate::{BlockReader, StorageError};
@@ -24,14 +24,37 @@ impl BlockReader {
         };
         self.store.close_files();
         self.restore_intact_blocks()?;
-        let mut check = FileCheck::new(&self.store, &manifest, Some(manifest.segment))?;
+        let mut check = FileCheck::new(
+            &self.store,
+            &manifest,
+            Some(manifest.segment),
+            BTreeSet::new(),
+        )?;
         check.first_scanned_height = self.get_height().minus(HEIGHTS_PER_INDEX_FILE).0;
         check.mark_lost_blocks()
     }
 }
 
+/// Returns those of `names` that a start does not read. See [`crate::Options::start_check_file_count`].
+pub(crate) fn list_deferred_files(
+    store: &Store,
+    manifest: &Manifest,
+    names: &[String],
+) -> BTreeSet<String> {
+    let count = store.options.start_check_file_count;
+    let last_index = store.get_catalog().height / HEIGHTS_PER_INDEX_FILE;
+    let is_old = |name: &&String| {
+        parse_segment_name(name).is_some_and(|it| manifest.segment.saturating_sub(it) >= count)
+            || parse_index_name(name)
+                .is_some_and(|it| last_index.saturating_sub(it) >= count.into())
+    };
+    names.iter().filter(is_old).cloned().collect()
+}
+
 pub(crate) struct FileCheck<'a> {
     store: &'a Store,
+    /// The files that count as intact without a read.
+    deferred_names: BTreeSet<String>,
     /// The heights whose entries were in the index files when the manifest was written.
     indexed: Vec<(u64, u64)>,
     /// Every entry is read of the index files that reach this height. They still grow, so a write
@@ -48,10 +71,18 @@ pub(crate) struct FileCheck<'a> {
 
 impl<'a> FileCheck<'a> {
     /// Measures the segments up to `last_segment`. A segment of another owner is an error.
-    pub fn new(store: &'a Store, manifest: &Manifest, last_segment: Option<u32>) -> Result<Self> {
+    pub fn new(
+        store: &'a Store,
+        manifest: &Manifest,
+        last_segment: Option<u32>,
+        deferred_names: BTreeSet<String>,
+    ) -> Result<Self> {
         let mut short_segments = BTreeMap::new();
         let numbers = last_segment.map(|last| manifest.first_files.segment..=last);
         for number in numbers.into_iter().flatten() {
+            if deferred_names.contains(&get_segment_name(number)) {
+                continue;
+            }
             // A history segment ends the segment before it early.
             let history = &manifest.history.highest_heights;
             let mut adjacent = history.range(number..=number.saturating_add(1));
@@ -74,6 +105,7 @@ impl<'a> FileCheck<'a> {
         }
         Ok(Self {
             store,
+            deferred_names,
             indexed: manifest.held.clone(),
             first_scanned_height: u64::MAX,
             short_segments,
@@ -112,6 +144,10 @@ impl<'a> FileCheck<'a> {
     /// has a wrong entry at one end of the range, so the other heads are read only then.
     fn check_index(&mut self, heights: RangeInclusive<u64>) -> Result<()> {
         let store = self.store;
+        let index_name = get_index_name(heights.start() / HEIGHTS_PER_INDEX_FILE);
+        if self.deferred_names.contains(&index_name) {
+            return Ok(());
+        }
         let is_valid = |height| -> Result<bool> {
             let entry = store.read_index_entry(height);
             Ok(ignore_damage(entry.and_then(|entry| store.read_head(height, entry)))?.is_some())
@@ -123,7 +159,6 @@ impl<'a> FileCheck<'a> {
         {
             return Ok(());
         }
-        let index_name = get_index_name(heights.start() / HEIGHTS_PER_INDEX_FILE);
         // A head beyond the end of its segment is no fault of the index.
         let check_entry = |check: &Self, height, entry: IndexEntry| match check.is_cut(entry.head) {
             true => Ok(()),

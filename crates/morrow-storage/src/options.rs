@@ -8,6 +8,8 @@ use crate::DiskSpace;
 const DEFAULT_STOP_FREE_BYTES: u64 = 256 << 20;
 /// Pruning may lag behind the retention period by one part in this many.
 const PRUNING_INTERVALS_PER_PERIOD: u64 = 8;
+/// Each takes about 0.3 ms if it is not cached. This many segments hold 64 GiB.
+const NODE_START_CHECK_FILE_COUNT: u32 = 256;
 
 /// Storage settings. They may change between runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +31,9 @@ pub struct Options {
     /// The block time after which a manifest and a run of the sender index are written, however few
     /// blocks have arrived. Retention needs both to advance.
     pub pruning_interval_ms: u64,
+    /// A start reads only this many of the latest segments, and of the latest index files. Of the
+    /// others it checks that they exist, and leaves the rest to [`crate::BlockReader::check_files`].
+    pub start_check_file_count: u32,
     /// The preallocated size of the vote log, which holds each record twice.
     pub vote_log_bytes: u32,
     /// The limit on the block heads and transfers that readers cache.
@@ -62,6 +67,7 @@ impl Default for Options {
             manifest_interval_bytes: 64 << 20,
             manifest_interval_blocks: 256,
             pruning_interval_ms: u64::MAX,
+            start_check_file_count: u32::MAX,
             vote_log_bytes: 2 << 20,
             cache_bytes: 16 << 20,
             has_sender_indexer: false,
@@ -91,6 +97,7 @@ impl Options {
         Self {
             retention_ms,
             pruning_interval_ms: retained_ms / PRUNING_INTERVALS_PER_PERIOD,
+            start_check_file_count: NODE_START_CHECK_FILE_COUNT,
             has_sender_indexer: true,
             ..Self::default()
         }

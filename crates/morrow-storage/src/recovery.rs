@@ -12,7 +12,7 @@ use rangemap::RangeInclusiveMap;
 
 use crate::directory::File;
 use crate::error::{Result, ignore_damage};
-use crate::file_check::FileCheck;
+use crate::file_check::{FileCheck, list_deferred_files};
 use crate::frame::{FrameKind, Location};
 use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, write_index};
 use crate::layout::{BlockHead, SegmentStart, decode_key_entry};
@@ -88,7 +88,8 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     catalog.height = catalog.held.last().map_or(0, |range| *range.end());
     drop(catalog);
     // The replay extends a truncated segment, so the lengths are measured first.
-    let file_check = FileCheck::new(store, &manifest, last_known_segment)?;
+    let deferred_names = list_deferred_files(store, &manifest, &names);
+    let file_check = FileCheck::new(store, &manifest, last_known_segment, deferred_names)?;
     let mut replay = Replay {
         batches: manifest.batches,
         first_files: manifest.first_files,

@@ -130,8 +130,9 @@ impl Reader {
     pub fn index_senders(&self, after_update: impl Fn(&mut SenderIndexer)) -> ! {
         let mut indexer = SenderIndexer::new(&self.blocks);
         let mut logged_names = BTreeSet::new();
+        // The start has not read the old files, so the first check is due at once.
         let (mut checked_at, mut min_pause, mut checked_damage) =
-            (Instant::now(), Duration::ZERO, 0);
+            (Instant::now(), Duration::ZERO, None);
         loop {
             // A merge can take seconds on a healthy disk, so the monitor of reads does not time it.
             self.report_failure(indexer.update_index());
@@ -144,7 +145,7 @@ impl Reader {
             }
             logged_names = names;
             let (damage, pause) = (
-                self.damage_report_count.load(Ordering::Relaxed),
+                Some(self.damage_report_count.load(Ordering::Relaxed)),
                 checked_at.elapsed(),
             );
             if pause >= min_pause && (damage != checked_damage || pause >= FILE_CHECK_INTERVAL) {

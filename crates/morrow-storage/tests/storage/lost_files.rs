@@ -51,6 +51,29 @@ fn check_each_loss(find_loss: impl Fn(&MemoryDisk, &dyn Fn()) -> BlockReader) {
 }
 
 #[test]
+fn start_reads_only_recent_segments_but_finds_a_missing_old_one() {
+    const OLD_NAME: &str = "data-0000000000.log";
+    let options = Options {
+        start_check_file_count: 2,
+        ..create_small_options()
+    };
+    let disk = write_history(START_MS).0;
+    let bytes = read_file(&disk, OLD_NAME);
+    write_file(&disk, OLD_NAME, &bytes[..bytes.len() / 2]);
+    let opened = open_disk(&disk.take_snapshot(), options).unwrap();
+    assert_eq!(count_missing(&opened.reader), 0);
+    let lost = opened.reader.check_files().unwrap();
+    assert_eq!(Vec::from_iter(lost), [OLD_NAME]);
+    assert!(count_missing(&opened.reader) > 0);
+
+    disk.remove_file(OLD_NAME).unwrap();
+    assert_eq!(
+        open_disk(&disk, options).unwrap().report.lost_files,
+        [OLD_NAME]
+    );
+}
+
+#[test]
 fn start_finds_every_block_of_a_lost_file() {
     check_each_loss(|disk, lose_file| {
         lose_file();
