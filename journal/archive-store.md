@@ -53,3 +53,16 @@ The gain of the second thread alone is therefore unknown. A profile gave 13% to 
 - A wiped validator fetches the sender summaries and timestamps of pruned blocks from its peers, although its archive has both. `/safez` waits for that.
 - `timestamps.bin` still grows by 10 bytes a block, and a start still opens each retained segment.
 - The archive key is not sealed.
+
+## Layout
+
+| Object below `URL/GENERATION/` | Contents |
+|---|---|
+| `coverage` | Signed: the uploaded ranges of heights |
+| `START/catalog` | Signed: the objects of the 4,096 heights from START, each with its timestamps and its index's digest |
+| `START/FIRST-LAST.archive` | An [archive of version 4](../docs/reference/formats.md#archive), which `morrow archive verify` checks offline. It ends at 64 MiB, or after half a transfer lifetime's blocks. |
+| `START/FIRST-LAST.index` | The frame of each id and each sender, and the digest of each frame and index page |
+| `START/FIRST-LAST.summary`, `.senders` | Signed: the senders of 1, 32, 1,024 or 32,768 directories, by which a listing skips them |
+
+
+Every 10 s, a node compares one directory with its catalog. It also reads all objects again, at 1 MiB/s.

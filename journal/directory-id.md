@@ -46,3 +46,8 @@ As process 1 of a namespace, with a read-only key mount and a data directory on 
 ## Tests
 
 `directory_id.rs` in `morrow-storage` cuts the power at each operation of a renewal. `startup.rs` has the late volume and the hard links on real processes.
+
+## Encoding
+
+`votes.log` records its creation time as the tag 255 and 16 bytes of nanoseconds. An id is a serial (8 bytes) that is at least the Unix time in milliseconds, a nonce (16) and a checksum.
+It is renewed before a run's first vote, then every 5 s, and at a clean stop. The key directory holds it as `directory-id-NETWORK-MEMBER`. If either copy is damaged, the vote log counts as lost.

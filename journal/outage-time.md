@@ -61,3 +61,60 @@ Four real processes ran under a shifted wall clock, were killed, and started aga
 
 A field of its own was considered and left. Released observers and `morrow submit` hash the `lane_indexes` of a streamed block and compare the result with
 `lanes_digest`, and the 172 bytes of the header are fixed. So the wire, the archives and the stored blocks must keep one list. Only `ClockState` knows its layout.
+
+## Rules
+
+Block time must follow an outage, so that receipts are right. It must ignore a wrong step, which would expire every pending id.
+A running validator tells them apart by its monotonic clock, which does not step.
+
+**A validator** keeps a *witnessed time*. This is its wall clock, until forward steps add up to more than the *step budget*: half of `transfer_lifetime_ms`, and at least 30 s. So a wrong step leaves new ids half their lifetime.
+Beyond the budget, it counts monotonically from its start, or from the latest block time within 30 s of its wall clock if that is later. So a single corrected clock counts at once.
+The budget is renewed when the operator confirms the time, or when block time shows that a quorum has.
+
+**A leader** proposes its wall clock and its witnessed time, without steps that leave them over 4 s behind block time.
+
+**A voter** checks both:
+
+| The proposal's | Must be | So that a leader cannot |
+|---|---|---|
+| Wall clock | From the proposed witnessed time to `clock_skew_ms` past the voter's clock | Advance the network clock |
+| Witnessed time | At most 30 s behind the voter's, apart from a step that block time has yet to follow | Backdate a block |
+| | At most 30 s ahead of the voter's | Present a step as an outage |
+| | At most a day after the last block or a confirmed time | Impose a wrong date |
+
+With slow blocks, 2 block intervals + 3 delay bounds + `clock_skew_ms` replace the 30 s, if longer. Times up to the last block's do not move block time, so a voter with such a time accepts them all.
+
+Validators whose witnessed times differ would block each other, so a voter that refuses a time asks its peers for theirs. It accepts an earlier time that f + 1 report, and a later one only once block time is over 30 s behind its own, or if it started with a clock behind block time and no block has agreed with its clock since.
+After five failed views, committee members ask too, and first propose that earlier time.
+
+**The sequencer** uses only finalized proposals, each under the rules of its own version, so all validators agree:
+
+1. The network clock rises to the proposal's wall clock.
+2. Block time rises to its witnessed time, and always by at least 1 ms.
+3. While block time is ahead, it advances half as far as the network clock, steps excluded, so that the two meet.
+4. After 32 consecutive proposals over 30 s behind it, the network clock falls to the highest of them. Hostile leaders achieve that with probability 3^-32.
+
+A block orders ids created from `transfer_lifetime_ms` before block time to 30 s after the later of block time and the network clock. Admission uses the validator's own clock for the network clock.
+If a block then finds an id too early, the client gets `busy`, and admission uses the network clock for a minute.
+
+### Early ids
+
+An *early id* was created over 30 s after its block's time. It must stay in the duplicate window until it expires, which takes a year if the clocks were a year ahead.
+So each block lists up to 32 ranges of heights that hold unexpired early ids. Restarts load those blocks, lookups search them, and retention keeps them.
+With all 32 in use, the last range keeps growing, so no later block is deleted until one expires. The ranges and the sequencer's clock state follow the lanes in `lane_indexes`, which the header certifies.
+
+Two limits bound the memory:
+
+- At most 2^24 early ids are unexpired, about 350 MiB by calculation. At 20,000/s that takes 14 minutes. Further ones wait until the clocks are corrected or confirmed.
+- If block time stops, blocks order nothing once the window holds 1,000 ids per millisecond of an id's range.
+
+### Ids while block time is ahead
+
+| Source of the id | Result |
+|---|---|
+| `morrow submit`, `morrow gateway` | Ordered |
+| `Client::generate_id`, or `Client.generate_id` in Python | Ordered. If an old block makes an id `expired`, the next uses a later block. |
+| `morrow bench load`, or Python's `sign_transfer` without `transfer_id` | Ordered if signed after the first `expired` |
+| `generate_transfer_id()` or a UUID library | `expired`. It is never ordered, so paying under a new id is safe. |
+
+The *network clock* is the highest recent wall clock in a finalized proposal. A confirmation covers earlier steps, and a jump into the following day.

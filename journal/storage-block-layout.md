@@ -66,3 +66,76 @@ that segment is unreferenced. A hostile lane can leave a batch unordered for eve
 than 4 segments old is copied forward. I assumed that this delays deletion by 4 segments. It is 6, as
 a test that expected a deletion showed: the copy happens after the start record is written, and must,
 because a crash can come between them.
+
+## Format version 5
+
+Values are Borsh, and checksums are CRC-32. A checksum covers an 8-byte address and then the bytes it
+protects. `crates/morrow-storage/tests/fixtures` holds an example of each file in each version.
+
+All files but the index start like this:
+
+| Offset | Field |
+|---|---|
+| 0 | `MORROWDB`, version (4), network id (32), validator (2), checksum (4) with address 0 |
+| 50 | Watermark (4), checksum (4) with address 50 |
+| 58 | Frames |
+
+The watermark is the offset up to which a sync has completed. An invalid frame below it is damage, and
+one at or above it is a torn tail. A segment counts as synced to its end if its watermark is invalid, or if it has a successor and is not the open history segment. In the vote log,
+an invalid frame is also damage if the watermark is invalid and is no mix of the values for two valid frames.
+
+Each half of `votes.log` is one such file, with the same bytes and offsets. Damage to either half counts as lost state.
+
+A frame is `length (4), kind (1), payload checksum (4), header checksum (4), payload`, with at most
+64 MiB of payload. The payload checksum has address 0. The header checksum has the address
+`segment << 32 | payload offset`. A location is the `segment, offset, length` (4 each) of a payload
+or of transfers inside one.
+
+| Kind | Payload |
+|---|---|
+| 1 | A vote log record |
+| 2 | Evidence |
+| 3 | Manifest: replay segment and offset, first segment and index file, first retained height, stored height ranges, unordered batches with their locations. If there are history segments, then the highest block of each, the replay segment and offset of the open one, and the synced length of each and of the segment before it. If damaged heights await their repair, those three values and then these ranges. If a start has dropped unreadable blocks or a block has been taken back, those four values, the dropped ranges, and by segment the highest such block. |
+| 4 | Segment start: highest block so far, oldest segment with an unordered batch, first retained height |
+| 5 | A batch: id, parent's digest, transfers, parent's index (8) |
+| 6 | Transfers of a fetched block |
+| 7 | Tree page, for 256 transfers: the Merkle root of each group of 16, then extents (location, transfer count, checksum) |
+| 8 | Key page: up to 256 entries of `key (16), position (4)`, sorted across the block |
+| 9 | The block's proposal and finalization |
+| 10 | Block head, written last: certified header, lane indexes and [clock state](outage-time.md#early-ids), location of kind 9, highest id second, and for each page both locations, its root and its first key |
+| 11 | A package or handover in `epochs.log` |
+| 12 | Sender page: 256 ascending entries of `group of 16 transfers (3), height (5), first bytes of the sender (6)`, each one little-endian number. A file's last page is shorter. The group `0xffffff` stands for pruned blocks. |
+| 13 | The view in `batch-loss` |
+| 14 | An epoch (8) and evidence, in `evidence-copies.log` |
+
+An index entry has 32 bytes: the head's location, the block's timestamp, its lowest and highest id
+second, and a checksum whose address is the height. The index and the manifest are written after every
+64 MiB or 256 blocks and for each new segment, and a start replays only what follows.
+
+A proposal is the tag 2^64 - 4, [witnessed time](outage-time.md#rules), view, parent's view, parent's digest, timestamp, seed and cut.
+
+[Formats](../docs/reference/formats.md#archive) has the encoding of an archive.
+
+### Directories of earlier versions
+
+A directory of version 1 to 4 opens without conversion. The first start rewrites `votes.log` as version 5, and **an earlier build
+then refuses the directory** and changes nothing. Old frames stay as they are, and new ones can follow them in the same segment.
+
+A proposal of version 2 has the tag 2^64 - 1 and no witnessed time. Versions 3 and 4 have the next two lower tags. Each keeps its digest and its header, and gets no new vote.
+
+| In version 1 | How it is read |
+|---|---|
+| A batch ends after its transfers | Its parent has the previous index. Its digest is unchanged. |
+| A proposal has no tag | It keeps its bytes and digest, and gets no new vote. |
+| A proposal is finalized, but its block is not stored | It is sequenced by the rules of version 1, so it yields the header that other validators may have stored: no batch expires, its own seed orders the lanes, and block time is its timestamp, or 1 ms after the previous block's if that is later. |
+
+## Lookups
+
+An id's creation time limits the range of blocks that can hold it, and a binary search finds them.
+
+| Result | Condition |
+|---|---|
+| Receipt, or conflict | A stored block holds the sender and id |
+| Expired | All blocks of the range, and one at each end, are stored and intact, and none holds the id |
+| Pruned | Retention removed a block that may be in the range |
+| Unknown | The range is not over, or a block that may be in it is missing or damaged |

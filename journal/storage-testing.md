@@ -110,7 +110,7 @@ begin.
   name, synced and renamed. Their directory is then synced, and so is the parent of each new directory.
 - Storage assumes that the disk honors flushes, and that a torn write leaves each byte old or new.
 
-A vote leaves after one sync. The [watermark](../docs/operate/storage.md#format-version-5) that covers it becomes durable only with the next, so after a power cut, damage to that vote would look like a torn tail.
+A vote leaves after one sync. The [watermark](storage-block-layout.md#format-version-5) that covers it becomes durable only with the next, so after a power cut, damage to that vote would look like a torn tail.
 `votes.log` therefore holds the log twice, and a start takes the longer copy. Only separate faults in both copies of that very vote, together with the power cut, could hide it.
 
 A new installation must set `retention_hours`. With `inf` nothing is deleted, so the disk fills at the network's rate, which hostile members can raise to the data budget. With a period, the validator prunes blocks that are that much
@@ -156,3 +156,17 @@ apart, with 2,000 batches of 170-byte transfers. "Uncached" evicts the guest's p
 - If every block holds an id from each end of its range, an absent id costs 49 to 64 µs when new, and
   0.43 to 0.61 ms when old.
 - Readers cache at most 16 MiB and 8 open files. The node clears both every second.
+
+## Latency of the main operations
+
+`cargo run --release -p morrow-storage --example measure -- DIR` gives these medians on one thread of a loaded AMD EPYC virtual machine with ext4.
+Each cell spans three runs.
+
+| | 20,000 transfers/s | 200,000 transfers/s |
+|---|---|---|
+| Append and sync a block | 4.4 to 5.6 ms | 28 to 31 ms |
+| Start, uncached | 456 to 502 ms | 256 to 356 ms |
+| Receipt from any block | 40 to 43 µs | 27 to 38 µs |
+| The same, uncached | 0.47 to 0.60 ms | 0.26 to 0.48 ms |
+
+Syncing a vote takes 0.3 ms. A lookup in a history 1,000 times as long takes about twice the time.
