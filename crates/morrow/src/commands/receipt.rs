@@ -29,7 +29,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", conflicts_with_all = ["sender", "id"], value_parser = clap::value_parser!(u64).range(1..))]
     sequence: Option<u64>,
     /// Instead, read the receipt of this reference from the state file, without contacting a node
-    #[arg(long, value_name = "TEXT", requires = "key", conflicts_with_all = ["sender", "id", "sequence"])]
+    #[arg(long, value_name = "TEXT", requires = "key", group = "addresses", conflicts_with_all = ["sender", "id", "sequence"])]
     reference: Option<Reference>,
     /// The key file that paid --reference, or its successor
     #[arg(long, value_name = "FILE", requires = "reference")]
@@ -116,9 +116,13 @@ async fn print_stored_receipt(
         else {
             continue;
         };
-        let mut verifier = ReceiptVerifier::new(network, verifier);
-        let receipt = receipt.filter(|it| verifier.verify(it).is_ok()).with_context(|| format!(
+        let receipt = receipt.with_context(|| format!(
             "reference {reference} is recorded as paid, but the state file lacks its receipt. Pass --sender {sender} --id {id} to this command or to `morrow archive receipt`"
+        ))?;
+        // The state file may have learned a later group key than those of the genesis file.
+        state_file.synchronize_trust(verifier.clone()).await?;
+        ReceiptVerifier::new(network, verifier).verify(&receipt).with_context(|| format!(
+            "the stored receipt of reference {reference} does not verify. Pass --sender {sender} --id {id} to this command or to `morrow archive receipt`"
         ))?;
         if let Some(path) = &arguments.output {
             write_receipt_file(path, &network, &receipt)?;

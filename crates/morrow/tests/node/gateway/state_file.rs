@@ -261,6 +261,23 @@ fn gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
 }
 
 #[test]
+fn stored_receipt_verifies_with_only_a_genesis_file_from_before_a_refresh() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.write_file("old-genesis.json", network.read_file("genesis.json"));
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let expected = gateway.client.pay_until_acknowledged(1..=1).remove(0);
+    gateway.stop(Signal::TERM);
+    let output = network
+        .read_output("receipt --genesis old-genesis.json --key bank.key --reference r1 --json");
+    assert_eq!(
+        serde_json::from_str::<Value>(&output).unwrap()["sequence"],
+        expected["sequence"]
+    );
+}
+
+#[test]
 fn stored_receipt_is_found_by_its_reference_without_a_node() {
     let mut network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
