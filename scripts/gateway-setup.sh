@@ -28,6 +28,10 @@ start_network() { start_process 'is ready' devnet --base-port "$base_port" "$@";
 start_gateway() {
     (umask 077 && od -An -N32 -tx1 /dev/urandom | tr -d ' \n' >token)
     "$MORROW_BINARY" keygen --output bank.key ${KEYGEN_FLAG:+"$KEYGEN_FLAG"} >/dev/null
+    resume_gateway "$@"
+}
+
+resume_gateway() {
     start_process 'is listening' gateway --key bank.key --token-file token \
         --listen "${GATEWAY_URL#http://}" "$@"
 }
