@@ -5,6 +5,7 @@ moment leaves the state after some whole block. docs/integrate/ledger-guide.md e
 """
 
 import argparse
+import gc
 import json
 import logging
 import signal
@@ -306,6 +307,8 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    # A block has three objects for each transfer, and no cycle. By default they are scanned often.
+    gc.set_threshold(1_000_000)
     # Unwinding closes the database, which removes its write-ahead log.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
