@@ -3,21 +3,22 @@
 //! Each signature's nonce comes from the master key and the message. Its first half is therefore a mark
 //! that only the holder of the master key can make or test.
 
-use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use morrow_crypto::{LabeledSigner, PublicKey, SigningKey, hash_parts};
 use morrow_types::{Network, Transfer, TransferError, TransferId, TransferRef};
 use parking_lot::RwLock;
 use zeroize::Zeroizing;
 
+use crate::payment::truncate_digest;
 use crate::{Payment, Reference};
 
 const MAX_NAME_BYTES: usize = 64;
-/// About 100 MB. Deriving a key or testing a mark costs as much as a signature.
-const MAX_CACHED_ACCOUNTS: usize = 200_000;
+/// Each cache then fills a hash table of 2^22 buckets, and both take about 350 MB. Deriving a public key or
+/// testing a mark costs as much as a signature.
+const MAX_CACHED_ACCOUNTS: usize = 3_600_000;
 const NONCE_LABEL: &[u8] = b"derived account";
 
 /// Text that is no [`AccountName`].
@@ -54,13 +55,10 @@ impl fmt::Display for AccountName {
 pub struct MasterKey {
     seed: Zeroizing<[u8; 32]>,
     nonce_source: LabeledSigner,
-    cache: RwLock<AccountCache>,
-}
-
-#[derive(Default)]
-struct AccountCache {
-    signers: HashMap<Box<str>, Arc<LabeledSigner>>,
-    senders: HashSet<PublicKey>,
+    /// By a hash of the account's seed.
+    public_keys: RwLock<HashMap<[u8; 16], PublicKey>>,
+    /// The senders that were derived, or that have signed a transfer with the mark.
+    known_senders: RwLock<HashSet<PublicKey>>,
 }
 
 impl MasterKey {
@@ -69,13 +67,14 @@ impl MasterKey {
         Self {
             seed: key.to_seed().into(),
             nonce_source: LabeledSigner::new(key),
-            cache: RwLock::default(),
+            public_keys: RwLock::default(),
+            known_senders: RwLock::default(),
         }
     }
 
     /// Returns the sender of the payments of the account `name`.
     pub fn derive_public_key(&self, name: &AccountName) -> PublicKey {
-        self.get_signer(&name.0).get_public_key()
+        self.derive_signer(&name.0).get_public_key()
     }
 
     pub(crate) fn sign_payment(
@@ -85,14 +84,15 @@ impl MasterKey {
         id: TransferId,
         payment: &Payment,
     ) -> Result<Transfer, TransferError> {
-        let signer = self.get_signer(name);
+        let signer = self.derive_signer(name);
         (payment.to_fields(signer.get_public_key(), id)).sign_with(network, |message| {
             signer.sign_message(Some(NONCE_LABEL), message)
         })
     }
 
+    /// The signature of `transfer` must be valid.
     pub(crate) fn has_signed(&self, network: &Network, transfer: TransferRef) -> bool {
-        if self.cache.read().senders.contains(&transfer.get_sender()) {
+        if self.known_senders.read().contains(&transfer.get_sender()) {
             return true;
         }
         let message = [&network.get_transfer_domain(), transfer.get_contents()].concat();
@@ -102,24 +102,36 @@ impl MasterKey {
                 .sign_message(Some(NONCE_LABEL), &message)
                 .0,
         );
-        signature[..32] == transfer.get_signature().0[..32]
+        let has_mark = signature[..32] == transfer.get_signature().0[..32];
+        if has_mark {
+            self.cache_sender(transfer.get_sender());
+        }
+        has_mark
     }
 
-    fn get_signer(&self, name: &str) -> Arc<LabeledSigner> {
-        if let Some(signer) = self.cache.read().signers.get(name) {
-            return signer.clone();
-        }
+    fn derive_signer(&self, name: &str) -> LabeledSigner {
         let seed = Zeroizing::new(
             hash_parts(&[b"morrow/v1/derived-account", &*self.seed, name.as_bytes()]).0,
         );
-        let signer = Arc::new(self.nonce_source.create_sibling(&seed));
-        let mut cache = self.cache.write();
-        // Busy accounts are likely to be among the first.
-        if cache.signers.len() < MAX_CACHED_ACCOUNTS {
-            cache.senders.insert(signer.get_public_key());
-            cache.signers.insert(name.into(), signer.clone());
+        let cache_key = truncate_digest(hash_parts(&[&*seed]));
+        let known_key = self.public_keys.read().get(&cache_key).copied();
+        let signer = self.nonce_source.create_sibling(&seed, known_key);
+        if known_key.is_none() {
+            self.cache_sender(signer.get_public_key());
+            let mut public_keys = self.public_keys.write();
+            // Busy accounts are likely to be among the first.
+            if public_keys.len() < MAX_CACHED_ACCOUNTS {
+                public_keys.insert(cache_key, signer.get_public_key());
+            }
         }
         signer
+    }
+
+    fn cache_sender(&self, sender: PublicKey) {
+        let mut senders = self.known_senders.write();
+        if senders.len() < MAX_CACHED_ACCOUNTS {
+            senders.insert(sender);
+        }
     }
 }
 
@@ -147,7 +159,10 @@ mod tests {
                 .unwrap()
         });
         let [first, second] = transfers.each_ref().map(Transfer::to_ref);
-        for transfer in [first, second] {
+        // The repeats use the caches.
+        let repeat = signing.sign_payment(&network, "a", first.get_id(), &payment);
+        assert_eq!(repeat.unwrap(), transfers[0]);
+        for transfer in [first, second, first] {
             transfer.verify(&network).unwrap();
             assert!(
                 restored.has_signed(&network, transfer) && !other.has_signed(&network, transfer)
