@@ -27,4 +27,4 @@ The block was then missing for storage and present for the machine. The scrub vi
 
 ## Tests
 
-`damage_that_a_write_finds_reaches_the_machine` runs both seeds. The storage tests that flip every byte and cut every file now also assert that each missing block is reported exactly once. Two directed tests cover the repair and the file check.
+`damage_that_a_write_finds_reaches_the_machine` runs both seeds. The storage tests that flip every byte and cut every file now also assert that each missing block is reported exactly once. Directed tests cover the repair and the file check, and the node's two ways of reporting.

@@ -17,7 +17,7 @@ pub struct Wakeup {
 }
 
 impl Wakeup {
-    pub(super) fn new(registry: &mio::Registry, token: mio::Token) -> io::Result<Self> {
+    pub fn new(registry: &mio::Registry, token: mio::Token) -> io::Result<Self> {
         Ok(Self {
             waker: mio::Waker::new(registry, token)?,
             is_notified: AtomicBool::new(false),

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use morrow_crypto::Digest;
 use morrow_storage::{BlockReader, DataLog, Options, Resolution, StorageError};
 use morrow_types::{
     BlockChunk, DataRecord, Height, Inventory, Network, RangeList, Transfer, ValidatorIndex,
@@ -163,6 +164,13 @@ impl BlockStore {
         match self {
             Self::Private(_, reader) => reader.take_damaged_heights(),
             Self::Shared(_) => Vec::new(),
+        }
+    }
+
+    pub fn read_required_digest(&self, height: Height) -> Option<Digest> {
+        match self {
+            Self::Private(_, reader) => reader.read_required_digest(height),
+            Self::Shared(_) => None,
         }
     }
 

@@ -1,0 +1,72 @@
+//! Damage reaches the machine, whichever operation finds it.
+
+#[path = "../../../morrow-storage/tests/storage/chain.rs"]
+#[allow(dead_code)]
+mod chain;
+
+use crossbeam_channel::Receiver;
+use morrow_core::{Input, MemberInput};
+use morrow_storage::DataLog;
+use morrow_types::{Height, encode};
+use tokio::sync::watch;
+
+use self::chain::{Chain, create_disk, create_network, damage_bytes, open_disk, write_records};
+use super::*;
+use crate::driver::InputSender;
+use crate::metrics::Metrics;
+use crate::peer::Wakeup;
+use crate::threads::Supervisor;
+
+/// Stores five blocks, and damages the headers at heights 2 and 3.
+fn open_damaged_log() -> (Chain, DataLog, Reader, Receiver<MemberInput>) {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(5, 1, 1_000));
+    for height in [2, 3] {
+        damage_bytes(&disk, &encode(&chain.get_block(height).certified.header));
+    }
+    let poll = mio::Poll::new().unwrap();
+    let wakeup = Wakeup::new(poll.registry(), mio::Token(0)).unwrap();
+    let (inputs, receiver) = InputSender::new(Arc::new(wakeup));
+    let reader = Reader {
+        blocks: opened.reader,
+        archive: None,
+        inputs,
+        metrics: Arc::new(Metrics::new().unwrap()),
+        monitor: Default::default(),
+        damage_report_count: Arc::default(),
+    };
+    (chain, opened.data_log, reader, receiver)
+}
+
+/// Takes the inputs up to the first sync, and returns the heights that they report as damaged.
+fn take_damaged_heights(inputs: &Receiver<MemberInput>) -> Vec<u64> {
+    let inputs = inputs.try_iter();
+    let before_sync = inputs.take_while(|input| !matches!(input, Input::DataSynced { .. }));
+    Vec::from_iter(before_sync.filter_map(|input| match input {
+        Input::BlockDamaged(height) => Some(height.0),
+        _ => None,
+    }))
+}
+
+#[test]
+fn damaged_successor_is_reported_before_the_sync_of_a_repair() {
+    let (chain, data_log, reader, inputs) = open_damaged_log();
+    assert!(reader.read(|it| it.read_header(Height(2))).is_none());
+    assert_eq!(take_damaged_heights(&inputs), [2]);
+    let (stored_height, _) = watch::channel(Height(5));
+    let (mut writer, thread) =
+        spawn_data_log(&Supervisor::new().0, data_log, reader, stored_height).unwrap();
+    writer.push(chain.fetch_block(2));
+    writer.flush();
+    drop(writer);
+    thread.join().unwrap();
+    assert_eq!(take_damaged_heights(&inputs), [3]);
+}
+
+#[test]
+fn damage_is_reported_although_the_read_succeeds() {
+    let (_, _, reader, inputs) = open_damaged_log();
+    assert!(reader.read(|it| it.scrub_block(Height(3))).is_some());
+    assert_eq!(take_damaged_heights(&inputs), [3]);
+}
