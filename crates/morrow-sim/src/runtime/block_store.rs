@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use morrow_crypto::Digest;
-use morrow_storage::{BlockReader, DataLog, Options, Resolution, StorageError};
+use morrow_storage::{BlockReader, DataLog, Options, Resolution, ScrubCursor, StorageError};
 use morrow_types::{
     BlockChunk, DataRecord, Height, Inventory, Network, RangeList, Transfer, ValidatorIndex,
 };
@@ -16,6 +16,9 @@ use rangemap::RangeInclusiveSet;
 
 use super::temporary_disk::TemporaryDisk;
 use crate::check::StoredBlocks;
+
+/// Small, so that clients, peers and repairs often find damage before the scrub does.
+const SCRUB_STEP_BYTES: usize = 4 << 10;
 
 /// Production storage with one copy of each block that any of its users has synced.
 pub(super) struct SharedBlocks {
@@ -157,6 +160,17 @@ impl BlockStore {
         StoredBlocks {
             first_height,
             heights,
+        }
+    }
+
+    /// Compares the files with the manifest, and verifies the next few blocks.
+    pub fn scrub_blocks(&self, cursor: &mut ScrubCursor) -> Result<(), StorageError> {
+        match self {
+            Self::Private(_, reader) => {
+                reader.check_files()?;
+                reader.scrub(cursor, SCRUB_STEP_BYTES)
+            }
+            Self::Shared(_) => Ok(()),
         }
     }
 

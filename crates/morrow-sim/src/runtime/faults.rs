@@ -162,6 +162,7 @@ impl<'a> World<'a, '_> {
                 self.checkers.observe_wipe(state.validator);
             }
             FaultKind::Corruption { bit_count } => {
+                state.was_corrupted = true;
                 for _ in 0..bit_count {
                     let prefix = FILE_PREFIXES[random.usize(..FILE_PREFIXES.len())];
                     state.disk.flip_random_bit(prefix, random.u64(..));

@@ -98,6 +98,7 @@ impl World<'_, '_> {
             waiting_jobs: Default::default(),
             storage: Storage::new(vote_log, blocks),
             has_writeback: false,
+            scrub_cursor: Default::default(),
         });
         self.running[usize::from(process)] = Some(state.validator);
         self.checkers

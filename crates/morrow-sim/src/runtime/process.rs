@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{DiskGate, Job, Now, PeerTable};
-use morrow_storage::MemoryDisk;
+use morrow_storage::{MemoryDisk, ScrubCursor};
 use morrow_types::{ValidatorIndex, View};
 
 use super::Action;
@@ -33,6 +33,7 @@ pub(super) struct Instance {
     pub storage: Storage,
     /// Whether a writeback of a log that is reported before its sync is scheduled.
     pub has_writeback: bool,
+    pub scrub_cursor: ScrubCursor,
 }
 
 pub(super) struct Process {
@@ -67,6 +68,8 @@ pub(super) struct Process {
     pub has_lost_state: bool,
     /// Whether the validator may not know of a loss. Otherwise the loss ends once it is whole.
     pub has_undeclared_loss: bool,
+    /// Whether a fault has ever flipped bits on `disk`.
+    pub was_corrupted: bool,
     /// Whether the next start has `--recover`.
     pub recover: bool,
     /// Whether the disk is a backup that nobody declared, and does not record that.
@@ -107,6 +110,7 @@ impl Process {
             synced: SyncedRecords::default(),
             has_lost_state: false,
             has_undeclared_loss: false,
+            was_corrupted: false,
             recover: false,
             is_on_backup: false,
             view: View(0),

@@ -8,6 +8,7 @@ use crate::time::{Micros, to_milliseconds};
 impl World<'_, '_> {
     /// Takes the sample that stands for `interval`.
     pub(super) fn sample_validators(&mut self, interval: Micros) {
+        self.scrub_disks();
         let honest_count = self.list_honest_members().len();
         let observations = self.observe_validators();
         for Observation { status, .. } in &observations {
