@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_core::{BoundaryRules, MachineFactory, ManagerSetup, ProtocolSupport};
+use morrow_core::{MachineFactory, ManagerSetup, ProtocolSupport};
 use morrow_crypto::{Bls, KeySet};
 use morrow_keys::load_group_keys;
 use morrow_types::{Genesis, LogVerifier, MemberId, Network};
@@ -76,7 +76,6 @@ impl Setup {
             retention_ms: self.config.get_retention_ms(),
             keyring: self.keyring.clone(),
             create_machine,
-            rules: BoundaryRules::default(),
         }
     }
 }

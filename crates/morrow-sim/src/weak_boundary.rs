@@ -12,6 +12,19 @@ use morrow_types::{Configuration, Message, Restored};
 
 use crate::weakening::Weakening;
 
+/// Returns a manager with the boundary rules of `weakening`.
+pub(crate) fn create_epoch_manager(
+    weakening: Option<Weakening>,
+    setup: ManagerSetup,
+    restored: Restored,
+    now: Now,
+) -> EpochManager {
+    let rules = weakening
+        .map(Weakening::to_boundary_rules)
+        .unwrap_or_default();
+    EpochManager::with_rules(setup, rules, restored, now)
+}
+
 /// Returns the member's machine, with the part replaced that is the seam of `weakening`.
 pub(crate) fn create_manager(
     weakening: Option<Weakening>,
@@ -33,7 +46,7 @@ pub(crate) fn create_manager(
     if weakening == Some(Weakening::ErasureAtPreparation) {
         setup.keyring = Arc::new(EagerKeyring(setup.keyring));
     }
-    let manager = EpochManager::new(setup, restored, now);
+    let manager = create_epoch_manager(weakening, setup, restored, now);
     let intercept_input: Interceptor = match weakening {
         Some(Weakening::UncheckedPreparation) => assume_prepared,
         Some(Weakening::UnrestrictedReads) => serve_any_block,

@@ -186,7 +186,7 @@ impl EpochManager {
             && self.handovers.get(handover.get_epoch()).is_none()
         {
             let verifier = Arc::clone(&self.setup.log_verifier);
-            let has_complete_links = self.setup.rules.has_complete_links;
+            let has_complete_links = self.rules.has_complete_links;
             self.start_job(Priority::Block, move |worker| {
                 worker.work.certificate_count = handover.earlier_links.len() + 1;
                 // A job changes no state, so a copy learns the keys of the links.

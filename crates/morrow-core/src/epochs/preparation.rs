@@ -90,11 +90,7 @@ impl EpochManager {
             Preparation::MissingShare
         } else if !pending.keys.is_prepared {
             Preparation::UnusableKeyFiles
-        } else if self
-            .role
-            .get_vote_state()
-            .is_loss_unresolved(&self.setup.rules)
-        {
+        } else if self.role.get_vote_state().is_loss_unresolved(&self.rules) {
             Preparation::LostVotes
         } else if !self.role.has_history(self.now) {
             Preparation::MissingBlocks

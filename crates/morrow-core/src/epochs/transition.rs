@@ -152,7 +152,7 @@ impl EpochManager {
         if let Some(handover) = &self.epoch.handover {
             log.add_handover(io, handover);
         }
-        votes.enter_epoch(io, &self.setup.rules);
+        votes.enter_epoch(io, &self.rules);
         if let Some(generation) = self
             .setup
             .generation
@@ -195,9 +195,12 @@ impl EpochManager {
 
     /// Leaves a follower with an empty log, which the caller must replace before the next input.
     fn take_role(&mut self) -> Role {
-        let empty = self
-            .setup
-            .restore_follower(&self.epoch, &mut Restored::default(), self.now);
+        let empty = self.setup.restore_follower(
+            &self.epoch,
+            &mut Restored::default(),
+            self.rules,
+            self.now,
+        );
         std::mem::replace(&mut self.role, Role::PassiveMember(empty))
     }
 }

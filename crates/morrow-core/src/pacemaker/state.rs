@@ -451,6 +451,7 @@ impl Pacemaker {
         self.turns.fail_turn(id);
     }
 
+    #[cfg(feature = "simulation")]
     pub fn replace_skip_list(&mut self, io: &Context, skip_list: Box<dyn SkipPolicy>) {
         self.skip_list = skip_list;
         self.skip_list.enter_view(io.now, self.view);

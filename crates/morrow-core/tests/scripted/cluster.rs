@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use morrow_core::{
-    BoundaryRules, DiskGate, EpochKeys, EpochManager, Event, Input, Keyring, LaneLimits, Machine,
-    ManagerSetup, MemberInput, MemberOutput, Now, Output, Refusal, Sender, Status, Ticket, Timing,
-    Validator, elect_committee,
+    DiskGate, EpochKeys, EpochManager, Event, Input, Keyring, LaneLimits, Machine, ManagerSetup,
+    MemberInput, MemberOutput, Now, Output, Refusal, Sender, Status, Ticket, Timing, Validator,
+    elect_committee,
 };
 use morrow_crypto::{KeySet, Model, ShareCollector, ShareSigner, Signer, Verifier};
 use morrow_storage::{MemoryDisk, Opened, Options, Resolution};
@@ -215,7 +215,6 @@ impl Cluster {
                 let limits = LaneLimits::new(&start.config.network);
                 Box::new(Validator::with_rules(start, timing, limits))
             }),
-            rules: BoundaryRules::default(),
         };
         let manager = EpochManager::new(setup, std::mem::take(&mut storage.restored), now);
         let validator = DiskGate::new(Box::new(manager), now);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use morrow_archive::MemoryStore;
-use morrow_core::{BoundaryRules, EpochManager, Input, ManagerSetup, MemberInput, Now, PeerTable};
+use morrow_core::{EpochManager, Input, ManagerSetup, MemberInput, Now, PeerTable};
 use morrow_recovery::enter_generation;
 use morrow_storage::{BlockReader, MemoryDisk, Opened, Options};
 use morrow_types::{BlockBody, Configuration, DurableBlock, Genesis, Height, LogRecord, MemberId};
@@ -122,7 +122,6 @@ impl Node {
                 network.initial_seed = known_seed.unwrap_or(network.initial_seed);
                 create_machine(start)
             }),
-            rules: BoundaryRules::default(),
         };
         self.process = Some(Process {
             machine: EpochManager::new(setup, restored, now),

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use morrow_core::{
-    DiskGate, EpochManager, LaneLimits, Machine, MachineFactory, ManagerSetup, Validator,
-};
+use morrow_core::{DiskGate, LaneLimits, Machine, MachineFactory, ManagerSetup, Validator};
 use morrow_types::{MemberId, Restored};
 
 use super::World;
@@ -14,7 +12,7 @@ use crate::random::derive_seed;
 use crate::retired_key_attack::RetiredKeyAttacker;
 use crate::scenario::Role;
 use crate::twin::Twin;
-use crate::weak_boundary::create_manager;
+use crate::weak_boundary::{create_epoch_manager, create_manager};
 use crate::weak_components::WeakMachine;
 use crate::weakening::Weakening;
 
@@ -52,10 +50,6 @@ impl World<'_, '_> {
                 audit: self.checkers.shares.audit.clone(),
             }),
             create_machine: self.withhold_handovers(process, self.create_factory(state.role)),
-            rules: scenario
-                .weaken
-                .map(Weakening::to_boundary_rules)
-                .unwrap_or_default(),
         };
         if let Some(weakening) = scenario.weaken {
             weakening.weaken_start(&mut setup, &mut restored);
@@ -63,7 +57,7 @@ impl World<'_, '_> {
         let now = state.read_clocks(self.now);
         let mut machine: Box<dyn Machine> = match state.role {
             Role::Byzantine if !scenario.changes.is_empty() => {
-                let manager = EpochManager::new(setup, restored, now);
+                let manager = create_epoch_manager(scenario.weaken, setup, restored, now);
                 let attacker = Box::new(BoundaryAttacker::new(manager, self.keys.genesis.clone()));
                 Box::new(RetiredKeyAttacker::new(
                     attacker,
