@@ -35,10 +35,7 @@ pub struct NodeSurvey {
 
 /// Returns whether `status` is that of an observer, or of a member of the epoch that it reports.
 pub fn claims_membership(status: &GetStatusResponse) -> bool {
-    // Version 0.1.0 reports no members.
-    status.validator_index == OBSERVER_INDEX
-        || status.members.is_empty()
-        || status.members.contains(&status.validator_index)
+    status.validator_index == OBSERVER_INDEX || status.members.contains(&status.validator_index)
 }
 
 impl NodeSurvey {

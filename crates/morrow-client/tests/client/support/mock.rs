@@ -504,6 +504,7 @@ impl Validator for MockValidator {
             generation: heartbeat.generation,
             network_id: heartbeat.network_id,
             validator_index: heartbeat.validator_index,
+            members: vec![heartbeat.validator_index],
             is_ready: !matches!(
                 self.behavior,
                 Behavior::Unavailable | Behavior::Unready | Behavior::Abandoned { is_ready: false }

@@ -23,6 +23,7 @@ impl Validator for FalseHeightApi {
     ) -> Result<Response<proto::GetStatusResponse>> {
         Ok(Response::new(proto::GetStatusResponse {
             durable_height: 1 << 40,
+            members: vec![0],
             ..Default::default()
         }))
     }
