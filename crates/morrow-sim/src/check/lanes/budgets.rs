@@ -7,6 +7,7 @@ use morrow_core::{LaneLimits, Status, Ticket};
 use morrow_types::{Batch, BatchId, Fragment, Height, Network, View};
 
 use crate::check::Violations;
+use crate::resources::count_held_bytes;
 use crate::time::{MILLISECOND, Micros, SECOND, to_milliseconds};
 use crate::violation::Check;
 
@@ -65,12 +66,7 @@ impl BudgetChecker {
                 format!("validator {} {cause}", status.index),
             );
         };
-        let held_bytes: usize = status
-            .peers
-            .iter()
-            .map(|peer| peer.lane_pending_bytes)
-            .sum::<usize>()
-            + status.flow.retained_bytes;
+        let held_bytes = count_held_bytes(status);
         if held_bytes > MAX_HELD_BYTES {
             report_cause(format!(
                 "holds {held_bytes} bytes of batches, expected at most {MAX_HELD_BYTES}"
