@@ -37,6 +37,8 @@ Proofs of misbehavior keep their own replicator. They have no author, and `/safe
 ## What was not done
 
 The file steps stay. A stopped network needs `card`, `step` and `finish`, and validators of 0.4.1 need `ready` and `submit`. `reconfigure rehearse` also uses them, because it must work while validators are stopped.
+Refusing `--channel` on a running network was considered, and rejected. Scripts that follow the manual of 0.4.0 pass it to `propose`, `approve`, `ready` and `submit`, and must keep working.
+It would also delete no code, because the same commands upgrade a running network of 0.4.1. For the same scripts, `status --json` still calls the key ceremony's stage `resharing`.
 Validators do not repeat the check of the sender index that `submit` makes. Only `propose` and `/safez` make it.
 
 ## Measurements
