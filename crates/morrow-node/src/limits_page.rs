@@ -100,5 +100,9 @@ of that is guaranteed in equal parts. With {VALIDATOR_COUNT} validators, it refu
 A low limit also reduces unauthenticated connections and tunnels. The systemd unit sets a sufficient one.
 "
     );
-    expect_test::expect_file!["../../../docs/reference/limits.md"].assert_eq(&page);
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../docs/reference/limits.md"
+    );
+    expect_test::expect_file![path].assert_eq(&page);
 }
