@@ -26,9 +26,9 @@ pub(crate) struct Peers {
     last_received_ns: Vec<u64>,
     /// The peers that have any offense.
     offenders: ValidatorSet,
-    /// The peers that have asked for no live data, each with the end of that pause.
     /// The peers that have reported no batch of the latest block that has any.
     pub silent: ValidatorSet,
+    /// The peers that have asked for no live data, each with the end of that pause.
     pauses: BTreeMap<ValidatorIndex, Duration>,
     /// The stored proofs of this epoch.
     pub evidence: Vec<Arc<Evidence>>,

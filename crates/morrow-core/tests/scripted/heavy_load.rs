@@ -154,6 +154,20 @@ fn signature_checks_are_divided_under_heavy_load_and_survive_f_silent_validators
     assert!(cluster.measure_receipt_ms(8) < 1500);
 }
 
+/// Validators fall behind when CPU time is short, which is when the others need the division most.
+#[test]
+fn signature_checks_stay_divided_while_validators_are_silent() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(2_000_000);
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.start(index));
+    cluster.run_for(2200);
+    (10..VALIDATOR_COUNT).for_each(|index| cluster.cut_power(index));
+    saturate_lanes(&mut cluster, 10, 8);
+    let check_count = saturate_lanes(&mut cluster, 10, 3);
+    assert!(cluster.get_status(0).flow.is_work_divided);
+    assert!(check_count < 7.5, "check_count={check_count}");
+}
+
 #[test]
 fn slow_signature_checks_do_not_start_the_standby_validators() {
     let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
