@@ -47,12 +47,39 @@ The gain of the second thread alone is therefore unknown. A profile gave 13% to 
 - A model that had not written the code restored every disk from early backups. The generation abandoned 6,002 acknowledged transfers that all four stores held.
   `recover prepare` now restores them first. It reads every block before it writes one, because a partial duplicate window would stall the network.
 - The simulator's final check read through the process's cache, which hid damage until an eviction. It now opens the store again.
+- A wiped validator whose peers refused its old blocks before it had skipped them counted those blocks as pruned everywhere until a restart, although its archive had them.
+  Earlier pruning made that order likely, and an existing test failed. Expiry now also clears that count.
+- The archive key was not sealed. Together with write access to the store, it forges a proof of absence, so it is a secret like the others.
 
-## Not done
+## What grew with the log
 
-- A wiped validator fetches the sender summaries and timestamps of pruned blocks from its peers, although its archive has both. `/safez` waits for that.
-- `timestamps.bin` still grows by 10 bytes a block, and a start still opens each retained segment.
-- The archive key is not sealed.
+`cargo run -p morrow-storage --example measure -- DIR segments age`, in an optimized development build on ext4, on 32 cores with a load average of 50 to 250.
+`segments` writes as many files as the period fills at 20,000 transfers a second, each with one block. It evicts their pages, but not their inodes. Each cell has three runs.
+
+| Start, after an eviction | 3 days, 4,002 segments | 30 days, 40,020 segments |
+|---|---|---|
+| Reads every segment's header | 0.77, 1.4 and 1.1 s | 0.68, 3.2 and 3.3 s |
+| Reads the latest 256, and lists the others | 45, 76 and 92 ms | 0.31, 0.35 and 0.31 s |
+| The background check after that | 0.04, 0.28 and 0.43 s | 0.34, 4.7 and 4.1 s |
+
+The first eviction of each series had little effect, probably because the pages were still dirty. The two series ran one after the other, and the first under the higher load.
+The cost of the change is that a truncated old segment goes unnoticed for the seconds of that check. A missing one is still found by the start, and offline readers still check everything.
+Reading the headers in parallel would have kept the old guarantee, but the crate has no threads, and the time would still follow the period.
+
+`timestamps.bin` does not matter to a start or a lookup. At height 315 million, with a sparse file of that length, a start took 58 ms at the median of five, and one timestamp 0.3 ms.
+
+Fetching it does matter. A peer sends 256 KiB/s, so ten years take at least 2.7 hours by calculation, and about 11 hours if each page waits for 50 peers. `/safez` failed for that long.
+
+| Option | Result |
+|---|---|
+| Fetch nothing for archived heights | Each wipe would remove a holder for good. Members without an archive could then fetch neither the index nor the timestamps, and their clients need f + 1 answers. |
+| Serve peers from the archive | It has no table of timestamps, so one page would read 4,096 whole blocks. |
+| **Fetch in the background, and answer clients from the archive** | `/safez` of the wiped validator waits for nothing old. A wipe of another one still needs 2f + 1 holders of the index, so in a network of four it waits for the download. |
+
+## Pruning by time
+
+Retention advanced with each manifest, which came every 256 blocks, and only over blocks whose sender index was written. On a loaded machine, tests with a period of seconds waited
+for those counts until they timed out. A node now also writes both after an eighth of its period in block time. With one-second blocks and a period of an hour or more, the counts still come first.
 
 ## Layout
 

@@ -1,7 +1,7 @@
 //! Measures storage on real files: `cargo run --release -p morrow-storage --example measure -- DIR`.
 //!
 //! Further arguments select measurements: `votes`, `base`, `skewed`, `peak`, `largest`, `history`,
-//! `segments`, `memory`.
+//! `segments`, `age`, `memory`.
 
 #![allow(clippy::disallowed_types, reason = "a benchmark reads the clock")]
 
@@ -10,9 +10,10 @@
 mod chain;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use morrow_storage::{BlockReader, FileDisk, Lookup, Opened, Options};
+use morrow_storage::{ArchiveLink, BlockReader, FileDisk, Lookup, Opened, Options, SenderIndexer};
 use morrow_types::{Height, LogRecord, Network, Parameters, Subject, Transfer, View};
 
 use chain::{Chain, START_MS, VALIDATOR, create_transfer, find_transfer, write_records};
@@ -20,6 +21,7 @@ use chain::{Chain, START_MS, VALIDATOR, create_transfer, find_transfer, write_re
 const MEMO_BYTES: usize = 13;
 const BATCHES_PER_SECOND: usize = 2_000;
 const SEGMENTS_PER_DAY: usize = 1_334;
+const TEN_YEARS_OF_BLOCKS: u64 = 315_000_000;
 
 #[derive(Default)]
 struct Samples(Vec<Duration>);
@@ -244,6 +246,40 @@ fn measure_segments(path: &Path, day_count: usize) {
     }
 }
 
+/// Fills a wiped directory whose archive has the blocks of ten years.
+fn measure_age(path: &Path) {
+    println!("1,000 blocks after {TEN_YEARS_OF_BLOCKS} archived ones");
+    let options = Options {
+        archive: Some(ArchiveLink::default()),
+        ..Options::for_node(Some(72 * 3_600_000))
+    };
+    let (mut opened, mut chain) = (open_directory(path, options), Chain::new(create_network()));
+    chain.add_block(1_000);
+    let last_archived = Arc::get_mut(&mut chain.blocks[0]).unwrap();
+    last_archived.certified.header.height = Height(TEN_YEARS_OF_BLOCKS);
+    let reader = opened.reader.clone();
+    reader.set_archived_heights(std::iter::once(1..TEN_YEARS_OF_BLOCKS + 1));
+    (reader.write_timestamps(TEN_YEARS_OF_BLOCKS, &[START_MS])).unwrap();
+    let (mut indexer, mut blocks) = (SenderIndexer::new(&reader), Samples::default());
+    for _ in 0..1_000 {
+        let records = chain.add_blocks(1, 2, 1_000);
+        blocks.time(|| write_records(&mut opened, &records));
+        indexer.update_index().unwrap();
+    }
+    blocks.print("block, append and sync");
+    assert_eq!(reader.get_first_height(), Height(TEN_YEARS_OF_BLOCKS + 1));
+    drop((opened, reader, indexer));
+    let (mut starts, mut timestamps) = (Samples::default(), Samples::default());
+    for _ in 0..5 {
+        evict_files(path);
+        let reader = starts.time(|| open_directory(path, options)).reader;
+        let result = timestamps.time(|| reader.read_timestamp_ms(Height(TEN_YEARS_OF_BLOCKS)));
+        assert_eq!(result.unwrap(), Some(START_MS));
+    }
+    starts.print("start, uncached");
+    timestamps.print("timestamp of a pruned block");
+}
+
 /// Measures the costs that the simulator pays for each validator.
 fn measure_memory_disk() {
     println!("simulated disk, 4 validators, blocks of 5 transfers");
@@ -282,5 +318,6 @@ fn main() {
     run("history", &|path| measure_history(path, 1_000_000));
     run("segments", &|path| measure_segments(path, 3));
     run("segments", &|path| measure_segments(path, 30));
+    run("age", &measure_age);
     run("memory", &|_| measure_memory_disk());
 }
