@@ -61,6 +61,7 @@ impl<C> Submitter<C> {
         let is_awaited = pending
             .in_flight
             .is_some_and(|attempt| attempt.validator == from);
+        let is_requested = is_awaited || pending.other_holders.contains(&from);
         // A validator that refuses a second attempt still holds the first.
         if is_awaited == is_receipt {
             pending.other_holders.retain(|holder| *holder != from);
@@ -89,12 +90,17 @@ impl<C> Submitter<C> {
                 self.record_refusal(now, from, now);
                 self.links[from.as_usize()].queued_copies.insert(tag);
             }
-            _ if !is_awaited => {}
+            // The local check is the proof, so the answer to a copy or an earlier attempt counts too.
             Answer::Invalid(_)
-                if !(self.config.is_validly_signed)(pending.transfer.to_ref(), &self.network) =>
+                if is_requested
+                    && !(self.config.is_validly_signed)(
+                        pending.transfer.to_ref(),
+                        &self.network,
+                    ) =>
             {
                 self.finish(tag, Outcome::Invalid);
             }
+            _ if !is_awaited => {}
             Answer::Invalid(_) | Answer::NotYetKnown => self.reject_answer(now, from, false),
             Answer::Pruned => {
                 if now < pending.expires_at {

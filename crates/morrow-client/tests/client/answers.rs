@@ -237,6 +237,23 @@ fn invalid_is_checked_locally() {
 }
 
 #[test]
+fn invalid_counts_after_the_attempt_has_moved_to_another_validator() {
+    let mut script = Script::new(|_| {});
+    let unsigned =
+        create_fields(START_UNIX_MS, 0).sign_with(&script.log.network, |_| Signature([0; 64]));
+    script.submit(unsigned.unwrap());
+    while script.recipients.len() < 2 {
+        script.now = script.submitter.get_deadline().unwrap();
+        script.handle(Input::Tick);
+    }
+    // An unrequested answer must not cost a signature check.
+    script.answer(6, Answer::Invalid(String::new()));
+    assert_eq!(script.outcome, None);
+    script.answer(0, Answer::Invalid(String::new()));
+    assert_eq!(script.outcome, Some(Outcome::Invalid));
+}
+
+#[test]
 fn timeout_is_unknown_and_names_the_last_failure() {
     let mut script = Script::new(|_| {});
     script.submit_signed(START_UNIX_MS);
