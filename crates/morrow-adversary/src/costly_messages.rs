@@ -45,8 +45,14 @@ pub(crate) const BUILDERS: &[fn(&mut MessageFactory) -> Message] = &[
     |factory| Message::Report(factory.create_report(Channel::Control)),
     |_| Message::GetReports,
     |factory| Message::ReportSnapshot(factory.create_report(Channel::Bulk)),
-    |factory| Message::GetBatch(factory.batch),
-    |factory| Message::FetchedBatch(factory.create_batch()),
+    |factory| Message::GetBatch {
+        id: factory.batch,
+        base_index: 0,
+    },
+    |factory| Message::FetchedBatch {
+        batch: factory.create_batch(),
+        ancestors: Vec::new(),
+    },
     |factory| Message::GetBlock {
         height: factory.draw_height(),
         position: 0,

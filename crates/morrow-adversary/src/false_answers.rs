@@ -57,12 +57,15 @@ impl FalseAnswers {
                     ..old.clone()
                 }))
             }),
-            Message::GetBatch(id) => Some(Message::FetchedBatch(Arc::new(Batch {
-                id,
-                parent: member.draw_digest(),
-                transfers: TransferList::default(),
-                parent_index: 0,
-            }))),
+            Message::GetBatch { id, .. } => Some(Message::FetchedBatch {
+                batch: Arc::new(Batch {
+                    id,
+                    parent: member.draw_digest(),
+                    transfers: TransferList::default(),
+                    parent_index: 0,
+                }),
+                ancestors: Vec::new(),
+            }),
             _ => None,
         };
         let Some(answer) = answer else {
@@ -70,7 +73,7 @@ impl FalseAnswers {
         };
         member.count_action(match answer {
             Message::RestartAnswer(_) => "false-restart-answer",
-            Message::Proposal(_) | Message::FetchedBatch(_) => "false-fetch-answer",
+            Message::Proposal(_) | Message::FetchedBatch { .. } => "false-fetch-answer",
             Message::ProbeAcknowledgement(_) => "false-probe-acknowledgement",
             _ => "false-block",
         });

@@ -64,7 +64,10 @@ impl Flood {
                 height,
                 position: 0,
             },
-            9 => Message::GetBatch(draw_tip(member)),
+            9 => Message::GetBatch {
+                id: draw_tip(member),
+                base_index: 0,
+            },
             10 => Message::RestartQuery { nonce: [rank; 16] },
             11 => Message::Report(draw_statements(member, TIPS_PER_REPORT)),
             17 => Message::ReportSnapshot(draw_statements(member, TIPS_PER_REPORT)),

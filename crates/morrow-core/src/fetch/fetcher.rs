@@ -100,6 +100,11 @@ impl<K: Copy + Ord> Fetcher<K> {
         }
     }
 
+    /// Ranks `peer` as if it had left a request unanswered.
+    pub fn record_failure(&mut self, peer: ValidatorIndex) {
+        self.sources.record_failure(peer);
+    }
+
     pub fn retain(&mut self, mut is_needed: impl FnMut(&K) -> bool) {
         self.requests.retain(|key, _| is_needed(key));
     }

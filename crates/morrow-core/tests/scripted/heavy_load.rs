@@ -238,7 +238,7 @@ fn batch_of_a_recent_durable_block_is_fetched_without_a_download() {
     (0..7).for_each(|index| cluster.start(index));
     cluster.run_for(2050);
     cluster.set_filter(|_, to, message| {
-        to != 6 || !matches!(message, Message::Batch(_) | Message::FetchedBatch(_))
+        to != 6 || !matches!(message, Message::Batch(_) | Message::FetchedBatch { .. })
     });
     order_large_transfers(&mut cluster, 10_000, 1);
     cluster.run_for(600);

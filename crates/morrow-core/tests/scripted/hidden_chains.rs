@@ -83,14 +83,15 @@ fn invented_ancestors_cause_bounded_requests_and_are_never_reported() {
     let forks = Vec::from_iter((0..300).map(create_unsigned_fork));
     let reported = Vec::from_iter(forks.iter().map(|fork| fork.id).chain([ids[1]]));
     HOSTILE.for_each(|from| cluster.inject(from, TARGET, create_report(&reported, &[])));
-    cluster
-        .set_filter(|_, to, message| to != TARGET || !matches!(message, Message::FetchedBatch(_)));
+    cluster.set_filter(|_, to, message| {
+        to != TARGET || !matches!(message, Message::FetchedBatch { .. })
+    });
     echo_tip(&mut cluster, ids[1]);
     cluster.run_for(1500);
 
     let is_requested = |fork: &Arc<Batch>| {
         (cluster.iter_sent(TARGET))
-            .any(|sent| matches!(sent, Message::GetBatch(id) if *id == fork.id))
+            .any(|sent| matches!(sent, Message::GetBatch { id, .. } if *id == fork.id))
     };
     let requested = Vec::from_iter(forks.into_iter().filter(is_requested));
     assert_eq!(
@@ -98,7 +99,10 @@ fn invented_ancestors_cause_bounded_requests_and_are_never_reported() {
         LaneLimits::new(&cluster.network).unordered_count
     );
     for fork in requested {
-        let answer = Message::FetchedBatch(fork);
+        let answer = Message::FetchedBatch {
+            batch: fork,
+            ancestors: Vec::new(),
+        };
         HOSTILE.for_each(|from| cluster.inject(from, TARGET, answer.clone()));
     }
     cluster.run_for(500);
@@ -141,6 +145,6 @@ fn count_requests_for_invented_ancestors(phase_ms: u64) -> usize {
         "phase_ms={phase_ms} receipt_ms={receipt_ms}"
     );
     (cluster.iter_sent(TARGET))
-        .filter(|sent| matches!(sent, Message::GetBatch(id) if is_invented(id)))
+        .filter(|sent| matches!(sent, Message::GetBatch { id, .. } if is_invented(id)))
         .count()
 }

@@ -53,7 +53,7 @@ fn count_batch_requests(cluster: &Cluster) -> usize {
     cluster
         .sent
         .iter()
-        .filter(|(_, _, message)| matches!(message, Message::GetBatch(_)))
+        .filter(|(_, _, message)| matches!(message, Message::GetBatch { .. }))
         .count()
 }
 

@@ -76,7 +76,14 @@ fn count_sent_transfers(requester_count: usize) -> usize {
             cluster.submit(0, &transfer);
         }
         for from in (150 - requester_count..150).flat_map(|from| [from; 3]) {
-            cluster.inject(from, 0, Message::GetBatch(batch.id));
+            cluster.inject(
+                from,
+                0,
+                Message::GetBatch {
+                    id: batch.id,
+                    base_index: batch.id.index,
+                },
+            );
         }
         cluster.run_for(100);
         let ids = Vec::from_iter(cluster.list_batches(0).iter().map(|batch| batch.id));
@@ -118,9 +125,19 @@ fn forged_parent_that_a_lagging_validator_fetches_is_never_ordered() {
     let parent = create_child(root, index, &[forged.unwrap()]);
     let child = create_child(parent.id, index + 1, &transfers[1..]);
     cluster.inject_to_all(6, Message::Batch(child));
-    let request = (0, Some(6), Message::GetBatch(parent.id));
-    cluster.run_until(|cluster| cluster.sent.contains(&request));
-    cluster.inject(6, 0, Message::FetchedBatch(parent));
+    let is_request = |(from, to, message): &(usize, Option<usize>, Message)| {
+        (*from, *to) == (0, Some(6))
+            && matches!(message, Message::GetBatch { id, .. } if *id == parent.id)
+    };
+    cluster.run_until(|cluster| cluster.sent.iter().any(is_request));
+    cluster.inject(
+        6,
+        0,
+        Message::FetchedBatch {
+            batch: parent,
+            ancestors: Vec::new(),
+        },
+    );
     cluster.heal();
     cluster.run_for(4000);
     assert!((0..6).all(|index| cluster.read_log(index) == transfers));

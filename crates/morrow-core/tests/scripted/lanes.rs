@@ -172,11 +172,23 @@ fn hostile_reports_do_not_skip_the_signature_check() {
     let ids = [parent.id, child.id];
     (5..7).for_each(|from| cluster.inject_to_all(from, create_report(&ids, &ids)));
     cluster.inject_to_all(6, Message::Batch(child));
-    cluster.inject_to_all(5, Message::FetchedBatch(Arc::clone(&parent)));
+    cluster.inject_to_all(
+        5,
+        Message::FetchedBatch {
+            batch: Arc::clone(&parent),
+            ancestors: Vec::new(),
+        },
+    );
     cluster.inject_to_all(6, Message::Batch(Arc::clone(&parent)));
     // The child becomes reportable when the parent's index expires.
     for _ in 0..800 {
-        cluster.inject_to_all(5, Message::FetchedBatch(Arc::clone(&parent)));
+        cluster.inject_to_all(
+            5,
+            Message::FetchedBatch {
+                batch: Arc::clone(&parent),
+                ancestors: Vec::new(),
+            },
+        );
         cluster.run_for(50);
     }
     assert!((cluster.list_statements(0, |report| &report.available)).contains(&ids[1]));

@@ -93,7 +93,7 @@ fn notarized_cut_survives_a_nullified_stretch_longer_than_the_lease() {
     let view = cluster.get_status(0).view;
     // Validators 5 and 6 lack the batch, and nobody gets a finalization of its block.
     cluster.set_filter(move |_, to, message| match message {
-        Message::Batch(_) | Message::FetchedBatch(_) => to < 5,
+        Message::Batch(_) | Message::FetchedBatch { .. } => to < 5,
         Message::Vote(vote) => !matches!(vote.subject, Subject::Finalize { .. }),
         _ => true,
     });
@@ -101,7 +101,7 @@ fn notarized_cut_survives_a_nullified_stretch_longer_than_the_lease() {
     let first_ticket = cluster.submit(0, &transfers[0]);
     cluster.run_until(|cluster| (0..7).all(|index| cluster.get_status(index).view > view));
     cluster.set_filter(|_, to, message| match message {
-        Message::Batch(_) | Message::FetchedBatch(_) => to < 5,
+        Message::Batch(_) | Message::FetchedBatch { .. } => to < 5,
         Message::Vote(_) | Message::Propose { .. } => false,
         _ => true,
     });

@@ -94,13 +94,20 @@ fn requesters_together_get_at_most_the_data_budget() {
             let now_ns = cluster.get_now().monotonic.as_nanos() as u64;
             for from in 1..=requester_count {
                 cluster.inject(from, 0, Message::ProbeAcknowledgement(now_ns));
-                cluster.inject(from, 0, Message::GetBatch(batch.id));
+                cluster.inject(
+                    from,
+                    0,
+                    Message::GetBatch {
+                        id: batch.id,
+                        base_index: batch.id.index,
+                    },
+                );
             }
             cluster.run_for(1);
         }
         let answers = cluster
             .iter_sent(0)
-            .filter(|message| matches!(message, Message::FetchedBatch(_)));
+            .filter(|message| matches!(message, Message::FetchedBatch { .. }));
         let megabytes = answers.count() * batch.get_byte_count() / 1_000_000;
         assert!(
             expected_megabytes.contains(&megabytes),
@@ -138,11 +145,18 @@ fn peer_that_requests_after_each_answer_is_paced_and_loses_no_request() {
     cluster.start(0);
     let batch = create_batch(3, 1, &vec![cluster.create_large_transfer(); 240]);
     cluster.inject(3, 0, Message::Batch(Arc::clone(&batch)));
-    let is_answer = |message: &Message| matches!(message, Message::FetchedBatch(_));
+    let is_answer = |message: &Message| matches!(message, Message::FetchedBatch { .. });
     for _ in 0..130 {
         cluster.sent.clear();
         cluster.inject(1, 0, Message::ProbeAcknowledgement(u64::MAX));
-        cluster.inject(1, 0, Message::GetBatch(batch.id));
+        cluster.inject(
+            1,
+            0,
+            Message::GetBatch {
+                id: batch.id,
+                base_index: batch.id.index,
+            },
+        );
         cluster.run_until(|cluster| cluster.iter_sent(0).any(is_answer));
     }
     // 127 MiB at 32 MiB/s, less a burst of half a second.

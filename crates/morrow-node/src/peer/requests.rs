@@ -47,7 +47,7 @@ impl OpenRequests {
 
     pub fn record_send(&self, peer: usize, message: &Message) {
         let request = match *message {
-            Message::GetBatch(id) => Request::Batch(id),
+            Message::GetBatch { id, .. } => Request::Batch(id),
             Message::GetAncestors { view, .. } => Request::Ancestors(view),
             Message::GetBlock { height, position } => Request::Chunk { height, position },
             Message::GetSenderSummaries(_) => Request::SenderSummaries,
@@ -66,7 +66,10 @@ impl OpenRequests {
     /// rate limit of `peer`.
     pub fn record_arrival(&self, peer: usize, message: &Message) -> usize {
         let (request, weight) = match message {
-            Message::FetchedBatch(batch) => (Request::Batch(batch.id), 0),
+            // A peer could otherwise pad each answer with `ancestors` that nobody has asked for.
+            Message::FetchedBatch { batch, ancestors } => {
+                (Request::Batch(batch.id), usize::from(!ancestors.is_empty()))
+            }
             Message::Ancestors(proposals) => match proposals.first() {
                 Some(proposal) => (Request::Ancestors(proposal.view), 0),
                 None => return UNREQUESTED_WEIGHT,

@@ -360,11 +360,23 @@ async fn measure_answers(count: usize, is_requested: bool) -> Duration {
     let Message::Batch(batch) = network.create_batch(1 << 20).message else {
         unreachable!();
     };
-    let request = Envelope::new(0, Message::GetBatch(batch.id));
+    let request = Envelope::new(
+        0,
+        Message::GetBatch {
+            id: batch.id,
+            base_index: batch.id.index,
+        },
+    );
     for _ in 0..count * usize::from(is_requested) {
         (endpoint.other_mesh).send(Destination::Peer(MemberId(1)), &request);
     }
-    let answer = frame::encode_frame(&Envelope::new(0, Message::FetchedBatch(batch)));
+    let answer = frame::encode_frame(&Envelope::new(
+        0,
+        Message::FetchedBatch {
+            batch,
+            ancestors: Vec::new(),
+        },
+    ));
     let started_at = Instant::now();
     spawn_writer(bulk, answer.repeat(count));
     endpoint.receive_inputs(count);

@@ -35,7 +35,10 @@ fn create_messages(fixture: &Fixture) -> Vec<Message> {
         Message::Proposal(Arc::new(fixture.create_proposal())),
         Message::Vote(fixture.sign_vote(0, subject)),
         Message::Certificate(Arc::new(fixture.certify(subject))),
-        Message::GetBatch(batch.id),
+        Message::GetBatch {
+            id: batch.id,
+            base_index: batch.id.index,
+        },
         Message::GetReports,
         Message::Report(Arc::new(Report {
             number: Some(3),
