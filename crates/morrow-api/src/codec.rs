@@ -144,6 +144,8 @@ impl BoundedMessage for proto::ListMemberRecordsResponse {
 impl BoundedMessage for proto::ListMemberRecordsRequest {}
 impl BoundedMessage for proto::PublishDocumentRequest {}
 impl BoundedMessage for proto::PublishDocumentResponse {}
+impl BoundedMessage for proto::ListRecordHoldersRequest {}
+impl BoundedMessage for proto::ListRecordHoldersResponse {}
 impl BoundedMessage for proto::FetchDocumentsRequest {}
 impl BoundedMessage for proto::FetchDocumentsResponse {}
 impl BoundedMessage for proto::SubmitRequest {}

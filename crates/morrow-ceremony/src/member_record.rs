@@ -45,7 +45,7 @@ pub(crate) fn find_record(
     })
 }
 
-/// Signs the next version of the record of `admin`, and gives it to the validators.
+/// Signs the next version of the record of `admin`, and returns once a quorum holds it.
 pub fn publish_record(
     documents: &RemoteDocuments,
     request: &RecordRequest,
@@ -71,15 +71,29 @@ pub fn publish_record(
     } else {
         admin.find_member(&current.change)?.clone()
     };
-    let find_current = || find_record(documents, current.change.find_member(member.id)?.admin_key);
+    // An outdated record would give a version that is already used, and restore revoked certificates.
+    (documents.wait_for_record_quorum(member.id))
+        .context("cannot read the latest record, so nothing was signed")?;
+    // Each key has its own versions, so that a thief of the previous key cannot use them up.
+    let find_current = || {
+        let (_, record) = find_record(documents, current.change.find_member(member.id)?.admin_key)?;
+        Some((0, record))
+    };
     let (version, mut record) = find_record(documents, member.admin_key)
         .or_else(find_current)
         .unwrap_or_default();
     request.edit_record(member.id, &mut record)?;
     // An HSM signs between two runs, which must therefore choose the same version.
-    let version = version.saturating_add(1);
+    let version = (version.checked_add(1))
+        .context("the record has the highest possible version; replace the admin key")?;
     let document = Document::new(Topic::Record, member.admin_key, version, encode(&record));
     documents.publish_as_admin(document, signer, admin.get_store(), || {
+        (documents.wait_for_record_quorum(member.id)).context("the new record may or may not take effect; repeat this command")?;
+        anyhow::ensure!(
+            find_record(documents, member.admin_key) == Some((version, record)),
+            "another record of member {} has replaced version {version}; check `morrow member list`",
+            member.id
+        );
         Ok(format!(
             "Published version {version} of the record of member {}.",
             member.id

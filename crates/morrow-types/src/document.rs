@@ -77,6 +77,10 @@ pub enum DocumentMessage {
     Query(Vec<DocumentId>),
     /// Some of the documents that a query lacks.
     Answer(Vec<Arc<Document>>),
+    /// Asks which records of the sender's member the recipient holds. It has the number of a round.
+    RecordQuery(u64),
+    /// That number, and the digest of those records.
+    RecordAnswer(u64, Digest),
 }
 
 /// Names a document and all its versions.

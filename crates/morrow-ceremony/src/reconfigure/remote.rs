@@ -1,14 +1,16 @@
 //! A verified copy of the validators' documents, for a command on any machine.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use morrow_api::proto::ListRecordHoldersRequest;
 use morrow_client::get_unix_ms;
 use morrow_crypto::PublicKey;
 use morrow_node::{DocumentScope, DocumentSet};
-use morrow_types::{Document, Topic};
+use morrow_types::{Document, MemberId, Topic};
 use rand::seq::IndexedRandom;
 
 use super::network::get_configuration;
@@ -18,6 +20,8 @@ use super::{AdminSigner, KeyStore, RunningNetwork, SigningOutcome};
 const SOURCE_COUNT: usize = 4;
 /// A hostile member can supply new documents without end.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(20);
+const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Access to the replicated documents, from inside or outside a validator.
 pub(crate) trait DocumentAccess {
@@ -105,6 +109,53 @@ impl<'a> RemoteDocuments<'a> {
                 .collect();
         }
         Ok(())
+    }
+
+    /// Fetches updates until a quorum of the validators holds the same records of `member` as this copy.
+    ///
+    /// A listed validator counts only for itself. The first one also counts for its peers if it is
+    /// that of `member`, because a bank may have no access to any other.
+    pub(crate) fn wait_for_record_quorum(&self, member: MemberId) -> Result<()> {
+        let current = self.read_documents(|set| set.get_scope().get_current().clone());
+        let (indexes, start) = (
+            Vec::from_iter(0..self.network.connectors.len()),
+            Instant::now(),
+        );
+        let mut first_round = 0;
+        loop {
+            let digest = self.read_documents(|set| set.compute_record_digest(member));
+            let request = ListRecordHoldersRequest {
+                member: member.0.into(),
+                digest: digest.0.to_vec().into(),
+                first_round,
+            };
+            let responses = RunningNetwork::call_each(&indexes, async |&index| {
+                let connector = &self.network.connectors[index];
+                Ok((index, connector.list_record_holders(request.clone()).await?))
+            })?;
+            let mut holders = BTreeSet::new();
+            for (index, response) in responses {
+                if index == 0 && response.validator_index == request.member {
+                    first_round = response.first_round;
+                    holders.extend(response.holders);
+                } else if response.holders.contains(&response.validator_index) {
+                    holders.insert(response.validator_index);
+                }
+            }
+            let count = (current.change.iter_member_ids())
+                .filter(|id| holders.contains(&id.0.into()))
+                .count();
+            let quorum = current.get_quorum();
+            if count >= quorum {
+                return Ok(());
+            }
+            ensure!(
+                start.elapsed() < QUORUM_TIMEOUT,
+                "{count} validators confirm the record of member {member}, expected {quorum}. List that member's validator first and wait until it reaches a quorum, or list a quorum"
+            );
+            std::thread::sleep(QUORUM_POLL_INTERVAL);
+            self.fetch_updates(false)?;
+        }
     }
 
     /// Signs `document` with its author's admin key and publishes it, unless `signer` is external.

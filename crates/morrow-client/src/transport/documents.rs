@@ -17,6 +17,16 @@ impl Connector {
         (await_response(call).await.map(drop)).map_err(|reason| self.create_error(reason))
     }
 
+    /// Returns the validator's own claim of who holds the records that `request` names.
+    pub async fn list_record_holders(
+        &self,
+        request: proto::ListRecordHoldersRequest,
+    ) -> Result<proto::ListRecordHoldersResponse, ClientError> {
+        let mut client = DocumentsClient::new(self.create_channel());
+        (await_response(client.list_record_holders(request)).await)
+            .map_err(|reason| self.create_error(reason))
+    }
+
     /// Returns some of the validator's documents that are not in `held_ids`, unverified.
     pub async fn fetch_documents(
         &self,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use morrow_api::proto::{self, documents_server::Documents};
 use morrow_crypto::hash_parts;
-use morrow_types::{Document, DocumentError, DocumentId, encode};
+use morrow_types::{Document, DocumentError, DocumentId, MemberId, encode};
 use tonic::{Request, Response, Result, Status};
 
 use super::Api;
@@ -21,7 +21,7 @@ pub struct DocumentService(pub Arc<Api>);
 pub async fn call_store<T: Send + 'static, U: Send + 'static>(
     api: &Arc<Api>,
     request: Request<T>,
-    handle: fn(&DocumentStore, T) -> Result<U>,
+    handle: impl FnOnce(&DocumentStore, T) -> Result<U> + Send + 'static,
 ) -> Result<Response<U>> {
     let client = get_client(&request)?;
     let guard = super::membership::acquire_turn(&api.document_lock, &client).await;
@@ -82,6 +82,35 @@ impl Documents for DocumentService {
                 Status::unavailable("the validator cannot store the document")
             })?;
             Ok(proto::PublishDocumentResponse {})
+        })
+        .await
+    }
+
+    async fn list_record_holders(
+        &self,
+        request: Request<proto::ListRecordHoldersRequest>,
+    ) -> Result<Response<proto::ListRecordHoldersResponse>> {
+        let own_id = self.0.own_sender.member;
+        call_store(&self.0, request, move |store, request| {
+            let digest = decode_field("digest", &request.digest)?;
+            let member = u16::try_from(request.member).map(MemberId).map_err(|_| {
+                Status::invalid_argument(format!("member {} is not a member id", request.member))
+            })?;
+            let (mut holders, mut first_round) = (Vec::new(), 0);
+            if member == own_id {
+                store.update_record_poll(|poll| {
+                    first_round = poll.request_round(request.first_round);
+                    holders = poll.list_holders(first_round, digest);
+                });
+            }
+            if store.read_set(|set| set.compute_record_digest(member)) == digest {
+                holders.push(own_id);
+            }
+            Ok(proto::ListRecordHoldersResponse {
+                validator_index: own_id.0.into(),
+                holders: holders.iter().map(|id| id.0.into()).collect(),
+                first_round,
+            })
         })
         .await
     }

@@ -1,6 +1,7 @@
 //! Replicates signed documents among validators: member records, and the steps of changes.
 //! The machine never sees them.
 
+mod record_poll;
 mod records;
 mod replicator;
 mod scope;

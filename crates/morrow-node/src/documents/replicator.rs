@@ -38,6 +38,8 @@ pub struct DocumentInbox {
     summaries: Mutex<BTreeMap<MemberId, Digest>>,
     queries: PeerMessages,
     answers: PeerMessages,
+    record_queries: PeerMessages,
+    record_answers: PeerMessages,
 }
 
 impl DocumentInbox {
@@ -46,6 +48,12 @@ impl DocumentInbox {
             DocumentMessage::Summary(digest) => drop(self.summaries.lock().insert(peer, digest)),
             DocumentMessage::Query(_) => drop(self.queries.lock().insert(peer, message.clone())),
             DocumentMessage::Answer(_) => drop(self.answers.lock().insert(peer, message.clone())),
+            DocumentMessage::RecordQuery(_) => {
+                drop(self.record_queries.lock().insert(peer, message.clone()))
+            }
+            DocumentMessage::RecordAnswer(..) => {
+                drop(self.record_answers.lock().insert(peer, message.clone()))
+            }
         }
     }
 }
@@ -124,6 +132,20 @@ impl Replicator {
             }
         }
         self.apply_updates();
+        for messages in [&inbox.record_queries, &inbox.record_answers] {
+            let messages = std::mem::take(&mut *messages.lock());
+            for (peer, message) in messages {
+                self.handle_message(peer, &message);
+            }
+        }
+        if let Some(round) = self
+            .store
+            .update_record_poll(|poll| poll.start_round(Instant::now()))
+        {
+            for peer in self.list_connected_peers() {
+                self.send_message(peer, DocumentMessage::RecordQuery(round));
+            }
+        }
 
         let is_active = Instant::now() < self.active_until;
         inbox
@@ -157,6 +179,14 @@ impl Replicator {
                 }
             }
             DocumentMessage::Answer(documents) => self.add_documents(peer, documents),
+            DocumentMessage::RecordQuery(round) => {
+                let digest = self.store.read_set(|set| set.compute_record_digest(peer));
+                self.send_message(peer, DocumentMessage::RecordAnswer(*round, digest));
+            }
+            DocumentMessage::RecordAnswer(round, digest) => {
+                self.store
+                    .update_record_poll(|poll| poll.record_answer(peer, *round, *digest));
+            }
         }
     }
 
@@ -186,10 +216,16 @@ impl Replicator {
     }
 
     fn choose_peer(&self) -> Option<MemberId> {
+        self.list_connected_peers()
+            .into_iter()
+            .choose(&mut rand::rng())
+    }
+
+    fn list_connected_peers(&self) -> Vec<MemberId> {
         let snapshot = self.snapshot.get();
         (snapshot.membership.configuration.change.iter_member_ids())
             .filter(|&id| snapshot.registry.is_connected(id))
-            .choose(&mut rand::rng())
+            .collect()
     }
 
     fn send_message(&self, peer: MemberId, message: DocumentMessage) {

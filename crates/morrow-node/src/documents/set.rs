@@ -200,14 +200,18 @@ impl DocumentSet {
         }
     }
 
+    /// Iterates over the changes whose admin keys may sign records: the current and the approved ones.
+    fn iter_record_changes(&self) -> impl Iterator<Item = &Change> {
+        let approved = self.iter_pending_changes().filter(|it| it.is_approved());
+        [&self.scope.get_current().change]
+            .into_iter()
+            .chain(approved.map(|it| &it.proposal.change))
+    }
+
     /// Returns the member that has `admin_key` now, or will have it after an approved change.
     fn find_record_owner(&self, admin_key: PublicKey) -> Option<MemberId> {
-        let approved = self.iter_pending_changes().filter(|it| it.is_approved());
-        let changes = [&self.scope.get_current().change]
-            .into_iter()
-            .chain(approved.map(|it| &it.proposal.change));
         Some(
-            changes
+            self.iter_record_changes()
                 .flat_map(|it| &it.members)
                 .find(|it| it.admin_key == admin_key)?
                 .id,
@@ -314,6 +318,40 @@ impl DocumentSet {
     pub fn iter_records(&self) -> impl Iterator<Item = (MemberId, &Arc<Document>)> {
         (self.scope.get_current().change.members.iter())
             .filter_map(|it| Some((it.id, self.find_document(Topic::Record, it.admin_key)?)))
+    }
+
+    /// Computes the digest of the records of `member`, under its current and next admin keys.
+    pub fn compute_record_digest(&self, member: MemberId) -> Digest {
+        let ids = BTreeSet::from_iter(self.iter_record_changes().filter_map(|change| {
+            let author = change.find_member(member)?.admin_key;
+            Some(
+                self.entries
+                    .get(&DocumentKey {
+                        topic: Topic::Record,
+                        author,
+                    })?
+                    .id,
+            )
+        }));
+        hash_parts(&[&encode(&ids)])
+    }
+
+    /// Returns the documents without which a set can refuse one about `topic`.
+    pub(super) fn list_prerequisites(&self, topic: Topic) -> Vec<&Arc<Document>> {
+        let is_prerequisite = |key: &DocumentKey| match (topic, key.topic) {
+            (
+                Topic::Approval { change, .. } | Topic::Skip { change, .. },
+                Topic::Proposal { .. },
+            ) => self.proposals.get(key) == Some(&change),
+            (
+                Topic::Skip { change, .. },
+                Topic::Approval { change: other, .. } | Topic::Progress { change: other, .. },
+            ) => change == other,
+            _ => false,
+        };
+        self.iter_documents()
+            .filter(|it| is_prerequisite(&it.key))
+            .collect()
     }
 
     /// Iterates over the proposed changes, that of the current group key included.

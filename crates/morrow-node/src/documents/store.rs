@@ -10,6 +10,7 @@ use morrow_crypto::hash_parts;
 use morrow_storage::create_directory;
 use morrow_types::{Document, DocumentError, DocumentKey, Topic, encode};
 
+use super::record_poll::RecordPoll;
 use super::{DocumentScope, DocumentSet};
 use crate::lock::Mutex;
 
@@ -18,6 +19,7 @@ const DIRECTORY_NAME: &str = "documents";
 pub struct DocumentStore {
     directory: PathBuf,
     set: Mutex<DocumentSet>,
+    record_poll: Mutex<RecordPoll>,
 }
 
 impl DocumentStore {
@@ -46,12 +48,17 @@ impl DocumentStore {
         Self {
             directory,
             set: Mutex::new(set),
+            record_poll: Mutex::new(RecordPoll::new()),
         }
     }
 
     /// Calls `read` under a lock that is also held during writes to the disk.
     pub fn read_set<T>(&self, read: impl FnOnce(&DocumentSet) -> T) -> T {
         read(&self.set.lock())
+    }
+
+    pub fn update_record_poll<T>(&self, update: impl FnOnce(&mut RecordPoll) -> T) -> T {
+        update(&mut self.record_poll.lock())
     }
 
     pub fn set_scope(&self, scope: DocumentScope) {
@@ -67,6 +74,15 @@ impl DocumentStore {
         set.insert_document(document)?;
         match set.find_document(topic, author) {
             Some(held) if held.compute_revision() == document.compute_revision() => {
+                // Without these copies, a start after a power cut would delete the document.
+                for copy in set.list_prerequisites(topic) {
+                    if File::open(self.get_path(&copy.key))
+                        .and_then(|file| file.sync_all())
+                        .is_err()
+                    {
+                        self.write_file(copy, true)?;
+                    }
+                }
                 self.write_file(held, true)
             }
             _ => Err(DocumentError::Superseded(document.version).into()),

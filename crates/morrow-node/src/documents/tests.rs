@@ -1,9 +1,10 @@
 use std::sync::Arc;
 
 use morrow_crypto::{Digest, SigningKey, hash_parts};
-use morrow_dkg::ChangeProposal;
+use morrow_dkg::{ChangeProposal, MemberProgress, SignedReadiness};
 use morrow_types::{
-    Configuration, Document, DocumentError, Genesis, MemberRecord, Parameters, Topic, encode,
+    Configuration, Document, DocumentError, Genesis, MemberId, MemberRecord, Parameters,
+    SkipStatement, Topic, encode,
 };
 
 use super::{DocumentScope, DocumentSet};
@@ -181,4 +182,43 @@ fn flood_is_bounded_and_does_not_displace_an_honest_document() {
     assert!(answer.len() < 100);
     answer.retain(|it| target.insert_document(it).is_ok());
     assert_eq!(answer, [honest]);
+}
+
+#[test]
+fn approval_and_skip_statement_are_accepted_after_their_prerequisites_alone() {
+    let fixture = Fixture::new();
+    let (mut set, change) = fixture.create_proposed_set(3);
+    let configuration = Digest([7; 32]);
+    let progress = MemberProgress {
+        readiness: Some(SignedReadiness {
+            configuration,
+            signature: morrow_crypto::Signature([0; 64]),
+        }),
+        ..Default::default()
+    };
+    for member in 0..2 {
+        let topic = Topic::Progress { epoch: 1, change };
+        set.insert_document(&fixture.sign_document(member, topic, 1, encode(&progress)))
+            .unwrap();
+    }
+    let body = encode(&SkipStatement {
+        configuration,
+        members: vec![MemberId(3)],
+    });
+    let skip = Topic::Skip {
+        epoch: 1,
+        change,
+        body_digest: hash_parts(&[&body]),
+    };
+    let approval = Topic::Approval { epoch: 1, change };
+    for (topic, body, expected_count) in [(approval, Vec::new(), 1), (skip, body, 6)] {
+        let (mut restored, prerequisites) = (fixture.create_set(), set.list_prerequisites(topic));
+        assert_eq!(prerequisites.len(), expected_count);
+        for document in prerequisites
+            .into_iter()
+            .chain([&fixture.sign_document(3, topic, 0, body)])
+        {
+            assert_eq!(restored.insert_document(document), Ok(true));
+        }
+    }
 }

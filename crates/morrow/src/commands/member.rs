@@ -27,7 +27,8 @@ enum Command {
 
 /// Sign this member's record with its admin key, and give it to every validator
 ///
-/// An omitted flag keeps its published value.
+/// An omitted flag keeps its published value. It succeeds once a quorum of the validators holds the
+/// record, so list either your own validator first, or a quorum.
 #[derive(clap::Args)]
 struct PublishArguments {
     /// Where other validators connect

@@ -1445,6 +1445,64 @@ class PublishDocumentResponse(_message.Message):
 Global___PublishDocumentResponse: _TypeAlias = PublishDocumentResponse  # noqa: Y015
 
 @_typing.final
+class ListRecordHoldersRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    MEMBER_FIELD_NUMBER: _builtins.int
+    DIGEST_FIELD_NUMBER: _builtins.int
+    FIRST_ROUND_FIELD_NUMBER: _builtins.int
+    member: _builtins.int
+    digest: _builtins.bytes
+    """The digest of that member's records, under its current and next admin keys."""
+    first_round: _builtins.int
+    """From this validator's previous response, or 0."""
+    def __init__(
+        self,
+        *,
+        member: _builtins.int = ...,
+        digest: _builtins.bytes = ...,
+        first_round: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["digest", b"digest", "first_round", b"first_round", "member", b"member"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListRecordHoldersRequest: _TypeAlias = ListRecordHoldersRequest  # noqa: Y015
+
+@_typing.final
+class ListRecordHoldersResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    VALIDATOR_INDEX_FIELD_NUMBER: _builtins.int
+    HOLDERS_FIELD_NUMBER: _builtins.int
+    FIRST_ROUND_FIELD_NUMBER: _builtins.int
+    validator_index: _builtins.int
+    first_round: _builtins.int
+    """Only the peers' answers from this round on count. It began after the caller's first request."""
+    @_builtins.property
+    def holders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """For another member, at most the validator itself. For its own, it also asks its peers in the
+        background, so repeat the call.
+        """
+
+    def __init__(
+        self,
+        *,
+        validator_index: _builtins.int = ...,
+        holders: _abc.Iterable[_builtins.int] | None = ...,
+        first_round: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["first_round", b"first_round", "holders", b"holders", "validator_index", b"validator_index"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListRecordHoldersResponse: _TypeAlias = ListRecordHoldersResponse  # noqa: Y015
+
+@_typing.final
 class FetchDocumentsRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use morrow_client::get_unix_ms;
 use morrow_crypto::{PublicKey, Signature};
 use morrow_dkg::{Card, ChangeCard};
-use morrow_keys::{CardRole, CardSecret};
+use morrow_keys::{CardFile, CardRole, CardSecret, list_card_files};
 use morrow_node::{DocumentSet, LocalValidator};
 use morrow_types::{Configuration, Document, EpochMember, Topic, encode};
 
@@ -73,15 +73,29 @@ impl CardWriter {
             .iter()
             .any(|it| !self.answered_requests.contains(it))
             && let Some(member) = current.change.find_member(validator.get_member())
-            && !validator
-                .read_documents(|set| find_published_card(set, member))
-                .is_some_and(|(time, _)| is_card_recent(time))
+            && !has_usable_card(validator, member)?
         {
             publish_card(validator, &current, member)?;
         }
         self.answered_requests = requests;
         Ok(())
     }
+}
+
+/// A restored key directory can lack the secrets of a card that peers still hold.
+fn has_usable_card(validator: &LocalValidator, member: &EpochMember) -> Result<bool> {
+    let published = validator.read_documents(|set| find_published_card(set, member));
+    let Some((_, card)) = published.filter(|(time, _)| is_card_recent(*time)) else {
+        return Ok(false);
+    };
+    let files = list_card_files(&validator.get_setup().config.to_key_directory())?;
+    let has_secret = |key: &[u8]| {
+        files
+            .iter()
+            .filter_map(CardFile::get_encryption_key)
+            .any(|it| it.0 == key)
+    };
+    Ok(has_secret(&card.keys.encryption_keys) && has_secret(&card.next_encryption_key.0))
 }
 
 fn publish_card(

@@ -160,6 +160,10 @@ fn new_admin_key_must_sign_the_member_record_before_the_handover() {
         network.run_json("member list --directory .")[1]["record"]["address"],
         network.get_address(1, 0)
     );
+    assert_eq!(
+        network.run_json("member list --directory .")[1]["record"]["version"],
+        1
+    );
 }
 
 #[test]
@@ -203,8 +207,7 @@ fn member_that_has_lost_its_key_files_receives_a_share_like_a_joiner() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_validator_replaces_a_card_whose_secret_it_has_lost() {
+fn validator_replaces_a_card_whose_secret_it_has_lost() {
     let mut network = TestNetwork::start(&[]);
     network.publish_change(0, "--refresh");
     // As after restoring the keys from a backup that is older than the proposal.
@@ -218,12 +221,11 @@ fn known_issue_validator_replaces_a_card_whose_secret_it_has_lost() {
     let output = network.run_client(&format!(
         "reconfigure approve --directory . --digest {digest} --config validator-1/config.toml"
     ));
-    assert!(output.status.success(), "known issue: {output:?}");
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_record_published_at_an_outdated_validator_is_refused_or_takes_effect() {
+fn record_published_at_an_outdated_validator_is_refused_or_takes_effect() {
     let mut network = TestNetwork::start(&[]);
     let publish = "member publish --config validator-3/config.toml --address";
     for port in [1, 2] {
@@ -244,6 +246,38 @@ fn known_issue_record_published_at_an_outdated_validator_is_refused_or_takes_eff
     let record = &network.run_json("member list --directory .")[3]["record"];
     assert!(
         !output.status.success() || record["address"] == address,
-        "known issue: the record is {record} after {output:?}"
+        "the record is {record} after {output:?}"
+    );
+}
+
+#[test]
+fn wiped_validator_alone_extends_the_latest_record_and_gives_it_to_a_quorum() {
+    let mut network = TestNetwork::start(&[]);
+    let publish = "member publish --config validator-3/config.toml";
+    let (address, api_url) = (
+        network.get_address(3, 0),
+        format!("http://{}", network.get_address(3, 1)),
+    );
+    for flags in [
+        format!("--address {address}"),
+        format!("--api-url {api_url}"),
+    ] {
+        network.read_output(&format!("{publish} --directory . {flags}"));
+    }
+    network.stop_validator(3, Signal::KILL);
+    network.run_script("rm -r validator-3/data");
+    network.spawn(3, network.create_validator_command(3));
+    wait_until("validator 3 answers", || {
+        network.get_http(3, "/metrics").is_some()
+    });
+    network.read_output(&format!(
+        "{publish} --address 127.0.0.1:1 --genesis genesis.json --node {api_url}"
+    ));
+
+    network.stop_validator(3, Signal::KILL);
+    let record = &network.run_json("member list --directory .")[3]["record"];
+    assert_eq!(
+        [&record["version"], &record["address"], &record["api_url"]],
+        [&json!(3), &json!("127.0.0.1:1"), &json!(api_url)]
     );
 }
