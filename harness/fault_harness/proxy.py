@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import logging
 import re
 import time
 import tomllib
@@ -14,6 +15,10 @@ from typing import NamedTuple, Self
 
 from .network import Network
 
+logger = logging.getLogger(__name__)
+
+# A longer delay of the proxy's own thread exceeds the default delay bound many times.
+MAX_LAG_SECONDS = 0.5
 READ_BYTES = 1 << 16
 MAX_DELAYED_READS = 256
 # Each dialer has its own loopback address with the target's port, so the proxy needs no ports.
@@ -74,6 +79,7 @@ class Proxy:
             api = config["api"]["listen"]
             nodes = nodes.replace(api, self._add_route(Route(None, index), CLIENT_HOST, api))
         nodes_path.write_text(nodes)
+        self._lag_task = self._runner.get_loop().create_task(self._report_lag())
         self._thread.start()
         return self
 
@@ -105,6 +111,15 @@ class Proxy:
     def set_blackhole(self, is_selected: Callable[[Route], bool]) -> None:
         """Makes each new selected connection silent from its start."""
         self._is_blackholed = is_selected
+
+    async def _report_lag(self) -> None:
+        while True:
+            due_time = time.monotonic() + MAX_LAG_SECONDS
+            await asyncio.sleep(MAX_LAG_SECONDS)
+            if (lag := time.monotonic() - due_time) > MAX_LAG_SECONDS:
+                logger.warning(
+                    "the proxy is %.1f s late, with %d connections", lag, len(self._connections)
+                )
 
     def _add_route(self, route: Route, listen_host: str, target_address: str) -> str:
         host, port = target_address.split(":")
