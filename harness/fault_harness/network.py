@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -87,10 +88,11 @@ class Network:
         return self.directory / f"validator-{index}"
 
     def add_setting(self, line: str) -> None:
-        """Adds a top-level TOML `line` to every validator's configuration."""
+        """Adds a top-level TOML `line` to each validator's configuration that lacks its key."""
         for index in self.list_validators():
             config = self.get_validator_directory(index) / "config.toml"
-            config.write_text(f"{line}\n{config.read_text()}")
+            if tomllib.loads(line).keys().isdisjoint(tomllib.loads(config.read_text())):
+                config.write_text(f"{line}\n{config.read_text()}")
 
     def get_connection_flags(self, index: int) -> list[str]:
         """Returns flags that name only validator `index`, so that a client cannot fail over."""
