@@ -182,6 +182,28 @@ fn slow_signature_checks_do_not_start_the_standby_validators() {
 }
 
 #[test]
+fn even_load_is_not_erasure_coded_although_the_budget_has_spare_rate() {
+    let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
+    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(24_000_000);
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.start(index));
+    cluster.run_for(2200);
+    let mut count_shards = |duration_ms: u64| {
+        cluster.sent.clear();
+        for _ in 0..duration_ms / 3 {
+            for lane in 0..VALIDATOR_COUNT {
+                let transfer = cluster.create_large_transfer();
+                cluster.submit(lane, &transfer);
+            }
+            cluster.run_for(3);
+        }
+        let messages = (0..VALIDATOR_COUNT).flat_map(|index| cluster.iter_sent(index));
+        (messages.filter(|message| matches!(message, Message::Fragment(_)))).count()
+    };
+    count_shards(2500);
+    assert_eq!(count_shards(1000), 0);
+}
+
+#[test]
 fn standby_validators_forward_shards_only_if_assigned_ones_withhold_theirs() {
     let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
     let change = &mut Arc::make_mut(&mut cluster.genesis).change;
