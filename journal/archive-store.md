@@ -93,3 +93,22 @@ for those counts until they timed out. A node now also writes both after an eigh
 
 
 Every 10 s, a node compares one directory with its catalog. It also reads all objects again, at 1 MiB/s.
+
+## Measurements
+
+`python3 -m scripts.measure_archive 20000 70` runs four validators and SeaweedFS on loopback and tmpfs, with 1.4 million transfers of 170 bytes and a lifetime of 60 s.
+These are three runs of a release build of commit 84c82b45, on four cores of a 32-core AMD EPYC virtual machine whose load average was 37 to 189.
+
+| Measure | Target | Result |
+|---|---|---|
+| Bytes a transfer in the store, with indexes | 150 | 131.0, 131.0, 130.9 |
+| `morrow receipt` for an archived transfer, with the command's start, 100 a run | 100 ms | Median 45, 43, 51 ms; maximum 73, 70, 79 ms |
+| Start after a kill, until `/metrics` answers (polled every 50 ms) | 2 s | 0.07, 0.07, 0.08 s |
+| A wiped validator is whole | 120 s | 38.4, 38.5, 38.5 s |
+| Upload of a backlog by an observer, nine times | 300,000/s | 331,000 to 453,000/s, median 392,000 |
+| CPU time of the archive's threads at 20,000 transfers/s | 0.1 cores | 0.048, 0.045, 0.047 |
+
+The wipe is of an idle network, so it includes no download of a full duplicate window. The upload rate is that of a backlog, not of a live load, and is timed from the first pending block.
+
+With the 77,000 directories of ten years, each reduced to one object in memory, a start takes 1 request. Of 200 cold reads, a receipt takes at most 17, and listing a key with one transfer at most 265:
+`cargo test -p morrow-archive ten_years -- --ignored --nocapture`. No real store or network of that age was run.

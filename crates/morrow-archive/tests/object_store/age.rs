@@ -80,7 +80,7 @@ fn requests_grow_only_with_the_logarithm_of_the_age() {
 }
 
 #[test]
-#[ignore = "a measurement for docs/operate/archive.md"]
+#[ignore = "a measurement for journal/archive-store.md"]
 fn ten_years_need_few_requests() {
     let [start, receipt, listing] = count_requests(77_000);
     assert!(
