@@ -81,18 +81,20 @@ class Member:
         self._start_process()
         if self._member != context.joiner:
             sleep_until(scheduled.load_start_time)
-            run_step("record", deadline, self._publish_record)
+            # A failure must not delay the change, so it is repeated afterwards.
+            run_step(
+                "record", scheduled.load_start_time + PROPOSAL_DELAY_SECONDS, self._publish_record
+            )
         if self._member == get_removed_member(self._roles):
             sleep_until(scheduled.load_start_time + PROPOSAL_DELAY_SECONDS)
             card = context.network.get_validator_directory(context.joiner) / "card.json"
             flags = ["propose", *all_nodes, "--remove", self._member, card]
             run_step("proposal", deadline, lambda: self._reconfigure(*flags))
         self._follow_change(deadline)
-        if self._member == context.joiner:
-            run_step("record", deadline, self._publish_record)
         if self._member == self._roles.busiest and self._epoch:
             sleep_until(self._events.list_events("handover")[0]["time"] + WIPE_DELAY_SECONDS)
             run_step("wipe", deadline, self._wipe_data)
+        run_step("record", deadline, self._publish_record)
         sleep_until(scheduled.check_start_time)
         result = context.create_result("validator", self._member)
         if not self._is_hostile:
