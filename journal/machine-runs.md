@@ -60,3 +60,7 @@ In the first run, those were 5%, and 25 to 37%. No history contradicted the log,
 
 A change of members through the validators has run only with 31 processes, and loopback cannot drop unsynced writes of 150 validators.
 Does `fault-run.toml` keep every promise with 49 hostile members, two power cuts, a replaced member and a wipe? How long does the change take?
+
+## Questions for the fourth run
+
+Simulations reproduced the 23 s stall and the slower peak, and both have fixes. Do they hold on machines? This plan has a control, and alternates both versions at the peak.
