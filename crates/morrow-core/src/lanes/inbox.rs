@@ -100,7 +100,7 @@ impl Inbox {
             while let Some(entry) = waiting.first_entry() {
                 let is_needed = match entry.get() {
                     Arrival::Batch(batch) => table.needs_batch(&batch.id),
-                    Arrival::Shard(fragment) => table.is_unordered(&fragment.batch),
+                    Arrival::Shard(fragment) => needs_shard(io, table, &fragment.batch),
                 };
                 if is_needed && let Err(time) = admit_arrival(io, table, entry.get()) {
                     self.retry_at = self.retry_at.min(time);
@@ -121,6 +121,13 @@ impl Inbox {
         }
         admitted
     }
+}
+
+/// Each forwarded shard costs n packets at every validator, and no block shows that usage. So an
+/// owner may repeat one only about as often as an honest owner does.
+fn needs_shard(io: &Context, table: &LaneTable, id: &BatchId) -> bool {
+    let slot = table.get_store(id.lane).get_slot(id);
+    table.is_unordered(id) && slot.is_none_or(|slot| slot.next_shard_at <= io.now)
 }
 
 /// Charges `arrival` to its lane and reserves its slot, or returns the earliest time for that.
@@ -146,6 +153,9 @@ fn admit_arrival(io: &Context, table: &mut LaneTable, arrival: &Arrival) -> Resu
     }
     if increase.cost > 0 {
         table.reserve_slot(io, id, charge);
+    }
+    if is_shard {
+        table.record_shard(io, &id);
     }
     Ok(())
 }
