@@ -52,3 +52,14 @@ fn known_issue_overload_of_slow_links_keeps_the_p99_under_three_seconds() {
         "known issue"
     );
 }
+
+/// A leader uploads n tips to n peers. These links give 64 validators the delay of 600 at 1 Gbit/s.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_vote_of_a_leader_does_not_wait_behind_a_large_proposal() {
+    let mut scenario = Scenario::generate("honest", 1, 64, 4).unwrap();
+    (scenario.load.rate, scenario.network.bandwidth_mbit_s) = (1000, 11);
+    let report = run(&scenario).unwrap();
+    let mut checks = report.violations.iter().map(|it| it.check);
+    assert!(checks.all(|it| it != Check::VoteQueued), "known issue");
+}

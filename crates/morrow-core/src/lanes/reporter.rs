@@ -4,7 +4,7 @@
 //! may rely on them, because they are broadcast at the latest with this validator's `Ready` or vote.
 //! That is within Δ of the start of any honest voter's timeout, which is also the leader's bound.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,8 +83,24 @@ impl Reporter {
         }
     }
 
-    pub fn get_number(&self) -> u64 {
-        self.number
+    /// Returns those of the own statements that have been broadcast. A peer may assume that all others
+    /// have them too, and an early broadcast for each request would take n^2 messages after a start.
+    pub fn create_snapshot(
+        &self,
+        held: impl Iterator<Item = BatchId>,
+        available: impl Iterator<Item = BatchId>,
+    ) -> Report {
+        let pending_reports = BTreeSet::from_iter(&self.reports.ids);
+        let delayed_echoes = self.delayed_echoes.iter().map(|(_, id)| id);
+        let pending_echoes = BTreeSet::from_iter(delayed_echoes.chain(&self.echoes.ids));
+        Report {
+            number: Some(self.number),
+            held: held.filter(|id| !pending_reports.contains(id)).collect(),
+            available: available
+                .filter(|id| !pending_echoes.contains(id))
+                .collect(),
+            compact: None,
+        }
     }
 
     pub fn push_report(&mut self, id: BatchId) {
@@ -124,7 +140,7 @@ impl Reporter {
     }
 
     /// Ends the wait of the delayed echoes that would end by `time`.
-    pub fn release_echoes(&mut self, time: Duration) {
+    fn release_echoes(&mut self, time: Duration) {
         while let Some((_, id)) = self.delayed_echoes.pop_front_if(|(end, _)| *end <= time) {
             self.echoes.ids.push(id);
         }

@@ -315,3 +315,18 @@ fn rotating_lanes_neither_force_the_short_interval_nor_raise_latency() {
     cluster.run_for(5000);
     assert_eq!(cluster.get_status(0).durable_height, height.plus(5));
 }
+
+#[test]
+fn repeated_shard_is_forwarded_with_a_backoff() {
+    let (mut cluster, hostile) = start_quorum(7);
+    let batch = create_fork(&cluster, hostile.start, 0, &[]);
+    let fragments = morrow_core::encode_fragments(&cluster.network, &batch).unwrap();
+    let shard = Message::Fragment(Arc::new(fragments[0].clone()));
+    for _ in 0..100 {
+        cluster.inject(hostile.start, 0, shard.clone());
+        cluster.run_for(50);
+    }
+    // An honest owner repeats after 6Δ, 12Δ and 24Δ, and a receiver allows half of each.
+    let forwarded_count = cluster.iter_sent(0).filter(|sent| **sent == shard).count();
+    assert_eq!(forwarded_count, 5);
+}

@@ -83,3 +83,26 @@ fn snapshot_is_requested_after_a_block_drops_a_distant_statement() {
         assert_eq!(is_requested, is_distant, "is_echo={is_echo}");
     }
 }
+
+#[test]
+fn snapshot_request_causes_no_broadcast_and_reveals_no_pending_statement() {
+    let mut cluster = Cluster::start_all(16);
+    cluster.run_for(4000);
+    cluster.run_to_phase(100);
+    let index = get_first_index(cluster.get_status(0).view);
+    let batch = create_child(BatchId::create_root(to_index(15)), index, &[]);
+    let id = batch.id;
+    cluster.inject(15, 0, Message::Batch(batch));
+    cluster.sent.clear();
+    // These echoes make the batch available, so validator 0 queues its own.
+    (1..=6).for_each(|from| cluster.inject(from, 0, create_report(&[], &[id])));
+    cluster.inject(7, 0, Message::GetReports);
+    let snapshot = cluster.iter_sent(0).find_map(|message| match message {
+        Message::ReportSnapshot(snapshot) => Some(snapshot),
+        _ => None,
+    });
+    assert_eq!(snapshot.unwrap().available, []);
+    assert_eq!(cluster.list_statements(0, |report| &report.available), []);
+    cluster.run_for(100);
+    assert_eq!(cluster.list_statements(0, |report| &report.available), [id]);
+}
