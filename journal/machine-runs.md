@@ -51,7 +51,7 @@ In the first run, those were 5%, and 25 to 37%. No history contradicted the log,
 
 - **The plan had no control at 20,000/s, which was a mistake.** It cannot tell how much is due to the attacks, the machines or the code. Short simulations had given 4.4, 3.7 and 3.4 s.
 - The first attack nearly stopped receipts for 23 s, in the stored round, whose p99 was 14 s. One honest validator took a mean of 2.3 s to sequence a block, against 23 ms at the median, and validators logged `catching up` three times.
-  The guess is that every quorum needed a validator that had fallen back to downloads. That is not reproduced.
+  The guess was that every quorum needed a validator that had fallen back to downloads. [The cause](needed-validator.md) was the fetching of batches after them.
 - Clients waited up to 28 s at one validator in that run.
 - Both runs at 300,000/s are invalid, because a generator did not finish. The others got 219,000 receipts a second with a p99 of 12.2 s from this commit, and 235,000 with 5.3 s from 0.4.0.
   With the first run, that suggests a regression, and does not prove it.
