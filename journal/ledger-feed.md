@@ -29,3 +29,6 @@ The filter by account runs after verification. A filter in the validator would s
 
 It now reads and writes each balance once for each block, with a larger page cache. On a busy machine that gave 16,800 to 17,600 transfers a second in three runs, against 12,900 in one run before.
 The runs did not alternate, and the two changes were not timed apart. A quarter of the profiled time was the Python client's decoding.
+
+Python's collector also rescanned each block's transfers, so the example raises its threshold. On an idle AMD EPYC, in three alternating runs over 400,000 transfers, that took it from 22,600 to 24,700 a second to 24,900 to 26,000.
+On an overloaded machine it saved a sixth of the CPU time, and the example reached only 12,900 to 14,200 a second. So it meets its target of 20,000 only with a core of its own.

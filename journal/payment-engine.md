@@ -71,9 +71,42 @@ allocation, a cheaper hash for uniform keys, a filter without branches, and boun
 | Processor time, and peak memory | 71 to 74 s, 1.3 to 1.5 GB | 66 to 69 s, 0.6 GB |
 | Paid of 3 million, at 300,000/s | 1.00 to 1.05 million | 1.22 to 1.31 million |
 
-Signing was about a third of an earlier profile, so a vectorized signer is the next gain. An account outside the cache of 200,000 needs three such multiplications: its key, the signature and the test of its mark.
-That probably explains why a five-minute run over a million accounts hit its 350 s limit. It printed nothing, so this is a guess.
+## A master key over a million accounts
 
-A rebuild reached 100,000 payments a second on four shared cores, a tenth of the goal. It fetches, verifies and applies one page after the other.
+A five-minute run first hit its time limit and printed nothing. The guess was the cache of 200,000 accounts, outside which a payment needs three scalar multiplications: the account's key, the signature and the test of its mark.
+A profile confirmed it, with 52% of the gateway's time in curve arithmetic, and 66% of a rebuild's.
+
+| Option | Verdict |
+|---|---|
+| Raise the limit of the existing cache | An expanded signer takes about 500 bytes, so 3 million accounts would take 1.5 GB. |
+| Cache only public keys, and use the library's signer | It needs a decompressed key, at an estimated 4 µs for each payment. Not built. |
+| **Cache only public keys and proven senders, and compute the signature from the library's scalars and points** | About 100 bytes for each of up to 3.6 million accounts. A test compares 512 signatures with the library's. |
+| Multiply eight scalars at once with the IFMA code | Not built. It would save an estimated 15 µs for every kind of key, and need no cache. But that unaudited code has so far handled no secret, and one wrong nonce point can reveal a key. |
+
+`scripts/measure-gateway-capacity 80000:25:1000000` ran three times for each version, alternately, on an idle 32-core AMD EPYC with 8 cores for the gateway.
+
+| | Before | After |
+|---|---|---|
+| Paid of 2 million | 1.92, 1.98 and 1.99 million | All |
+| CPU time for each | 96 to 98 µs | 71 to 74 µs |
+| A rebuild | 14.3 to 15.3 s, and 66 to 67 s of CPU time | 11.8 to 12.2 s, and 38 to 39 s of CPU time |
+
+Each of these then ran once on the same machine:
+
+| Offered | Paid each second | p99 | CPU time for each | Restart | Rebuild each second |
+|---|---|---|---|---|---|
+| 100,000/s for 300 s, a million accounts | 90,400 | 1.4 s, and 1.0 to 2.5 s in each 30 s, without a trend | 65 µs | 0.12 s with 27 million payments | 170,000 |
+| 250,000/s for 30 s, a million accounts | 106,900 | 1.4 s | 67 µs | 4.6 s | 175,000 |
+| 100,000/s for 30 s, one account | 99,600 | 1.2 s | 54 µs | 0.12 s | 155,000 |
+
+So the target of 100,000/s for five minutes is missed by a tenth. The rest was refused or had an unknown result, and a rebuild found exactly the acknowledged payments. The gateway used only 5.8 of its cores, so the limit is probably the engine's single thread or the disk. That was not measured.
+With 27 million payments, a lookup of a paid reference had a median of 1.4 ms, against 0.9 to 1.2 ms with 2 million. An unpaid one takes 90 ms at any size, because it waits for the next quorum read. 200 million payments were not tried.
+
+A rebuild reaches a sixth of its goal of a million a second. With one account it uses less than one core, because it fetches, confirms and applies one page after the other.
+Overlapping those would not reach the goal either: the engine's thread alone took 4 µs for each payment on a loaded machine.
+
+A rerun of a paid file of 300,000 rows takes about twice as long as in release 0.4.0. Its profile is flat: half is parsing, and half is the engine, which reads and checks an index page for each row.
+
+## Beside release 0.4.0
 
 A gateway of release 0.4.0 and two new ones paid the same 87,400 references on validators of 0.4.0, while one was paused, killed and restored. The log had each once, and the converted file gave equal receipts.
