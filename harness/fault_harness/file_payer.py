@@ -23,6 +23,8 @@ from .records import (
 ROWS_PER_FILE = 20
 # Above every reference of the hub, because the checker recognizes a reference by its amount.
 FIRST_REFERENCE = 10**6
+FIRST_MASTER_REFERENCE = 2 * FIRST_REFERENCE
+MASTER_ACCOUNT_COUNT = 7
 ROUND_INTERVAL_SECONDS = 1
 # A run is killed after one of these times.
 RUN_SECONDS = (0.05, 0.2, 0.5, 10, 10)
@@ -32,10 +34,11 @@ STATE_FAULT_PROBABILITY = 0.15
 class FilePayer:
     """Records each row's result as an exchange, with the status that a gateway would give."""
 
-    def __init__(self, network: Network, records: Path) -> None:
+    def __init__(self, network: Network, records: Path, is_master: bool) -> None:
         self._network, self._records = network, records
-        self._directory = network.directory / "payer"
-        self._backup = network.directory / "payer-backup"
+        self._is_master = is_master
+        self._directory = network.directory / ("master-payer" if is_master else "payer")
+        self._backup = self._directory.with_suffix(".backup")
         self._directory.mkdir()
         genesis = f"--genesis={network.directory / 'genesis.json'}"
         command = [
@@ -43,6 +46,7 @@ class FilePayer:
             "keygen",
             "--json",
             genesis,
+            *(["--accounts"] if is_master else []),
             f"--output={self._directory}/key",
         ]
         self._account = json.loads(subprocess.check_output(command))["public_key"]
@@ -100,12 +104,15 @@ class FilePayer:
 
     def pay_file(self, index: int, timeout_seconds: float) -> bool:
         """Returns whether every row of the file with `index` is acknowledged."""
-        first, path = FIRST_REFERENCE + index * ROWS_PER_FILE, self._directory / "file.csv"
+        first = FIRST_MASTER_REFERENCE if self._is_master else FIRST_REFERENCE
+        first, path = first + index * ROWS_PER_FILE, self._directory / "file.csv"
         rows = (
-            f"row-{reference},{self._account},{reference * AMOUNTS_PER_REFERENCE},EUR\n"
+            f"row-{reference},{self._account},{reference * AMOUNTS_PER_REFERENCE},EUR"
+            + (f",account-{reference % MASTER_ACCOUNT_COUNT}\n" if self._is_master else "\n")
             for reference in range(first, first + ROWS_PER_FILE)
         )
-        path.write_text("reference,receiver,amount,currency\n" + "".join(rows))
+        header = "reference,receiver,amount,currency" + (",account\n" if self._is_master else "\n")
+        path.write_text(header + "".join(rows))
         request_time, created = time.time(), f"--created={self.creation_times[index]}"
         answers = self._run_command(timeout_seconds, "submit", f"--file={path}", created)
         paid_count = sum(
@@ -137,9 +144,11 @@ class FilePayer:
             self._run_command(max(RUN_SECONDS), "reconcile", f"--adopt-state={self._network_id}")
 
 
-def run_file_payer(network: Network, records: Path, rng: random.Random, stop: Event) -> None:
+def run_file_payer(
+    network: Network, records: Path, is_master: bool, rng: random.Random, stop: Event
+) -> None:
     """Pays new and old files until `stop` is set, and then every file once more."""
-    payer = FilePayer(network, records)
+    payer = FilePayer(network, records, is_master)
     while not stop.wait(ROUND_INTERVAL_SECONDS):
         if rng.random() < STATE_FAULT_PROBABILITY:
             payer.disturb_state_file(rng)

@@ -129,7 +129,7 @@ def run_workload(
 ) -> None:
     network = processes.network
     faults_finished, load_finished = Event(), Event()
-    with ThreadPoolExecutor(8) as pool:
+    with ThreadPoolExecutor(9) as pool:
         byzantine, interval = options.byzantine, options.sample_interval_seconds
         monitor = pool.submit(monitor_network, network, records, byzantine, interval, load_finished)
         probe = pool.submit(probe_network, network, records, byzantine, load_finished)
@@ -167,7 +167,12 @@ def start_service_tasks(
     if services.ledger:
         tasks += [
             pool.submit(services.ledger.sample_repeatedly, rng, stop),
-            pool.submit(run_file_payer, services.network, services.records, rng, stop),
+            *(
+                pool.submit(
+                    run_file_payer, services.network, services.records, is_master, rng, stop
+                )
+                for is_master in (False, True)
+            ),
         ]
     if has_python_client:
         from .python_probe import run_python_probe
