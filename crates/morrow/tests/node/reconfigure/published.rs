@@ -281,3 +281,26 @@ fn wiped_validator_alone_extends_the_latest_record_and_gives_it_to_a_quorum() {
         [&json!(3), &json!("127.0.0.1:1"), &json!(api_url)]
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_validator_without_documents_does_not_deny_a_pending_change() {
+    let mut network = TestNetwork::start(&[]);
+    network.publish_change(0, "--lane-weight 1=2");
+    network.terminate_validators(0..4);
+    // A joiner's validator is in this state until its handover.
+    network.run_script("rm -r validator-3/data");
+    network.spawn(3, network.create_validator_command(3));
+    wait_until("validator 3 answers", || {
+        network.get_http(3, "/metrics").is_some()
+    });
+    let output = network.run_client(&format!(
+        "reconfigure status --genesis genesis.json --node http://{}",
+        network.get_address(3, 1)
+    ));
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        !text.contains("No change is pending"),
+        "known issue: {text}"
+    );
+}
