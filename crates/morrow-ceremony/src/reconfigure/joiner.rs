@@ -64,9 +64,15 @@ pub(super) fn create_vote_log(
     let directory = &store.config.data_directory;
     let default_path = store.directory.join(NODE_LIST_FILE_NAME);
     let epoch = change.proposed.change.epoch;
-    let has_started = RunningNetwork::open(&store.config.genesis, nodes_path.unwrap_or(&default_path))
+    let nodes_path = nodes_path.unwrap_or(&default_path);
+    let has_started = RunningNetwork::open(&store.config.genesis, nodes_path)
         .and_then(|network| network.has_epoch_started(epoch))
-        .context("cannot confirm that this joiner has never voted; pass --nodes with a list of at least a quorum of the members")?;
+        .with_context(|| {
+            format!(
+                "cannot confirm that this joiner has never voted; list at least a quorum of running members in {}",
+                nodes_path.display()
+            )
+        })?;
     if has_started {
         return Ok(Some(format!(
             "The network is already in epoch {epoch} or later, so this member may have voted. Its validator will recover before it votes."

@@ -88,7 +88,7 @@ fn restored_joiner_gets_no_empty_vote_log() {
     network.assert_member_failure(
         JOINER,
         "finish --channel change",
-        "cannot confirm that this joiner has never voted",
+        &format!("cannot confirm that this joiner has never voted; list at least a quorum of running members in {}", network.get_path(JOINER, "joiner-nodes.json").display()),
     );
     assert!(!network.get_path(JOINER, "data").exists());
 }

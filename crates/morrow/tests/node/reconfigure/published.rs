@@ -207,6 +207,31 @@ fn member_that_has_lost_its_key_files_receives_a_share_like_a_joiner() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_receive_uses_its_own_node_list() {
+    let network = TestNetwork::start(&[]);
+    let (address, api_address) = (network.get_address(4, 0), network.get_address(1, 1));
+    network.read_output(&format!(
+        "reconfigure join --genesis genesis.json --address {address} --output validator-4"
+    ));
+    let text = network.run_members(
+        4..5,
+        &format!("card --node http://{api_address} --genesis genesis.json --output 4.json --name joiner --address {address}"),
+    );
+    let code = text.split_once("confirmation code: ").unwrap().1.trim();
+    let digest = network.publish_change(1, "--remove 0 4.json");
+    network.approve_digest(1..5, &format!("{digest} --confirm {code}"));
+    let output =
+        network.run_client("reconfigure receive --directory . --config validator-4/config.toml");
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !error.contains("1 nodes are listed"),
+        "known issue: receive asks only the node that card was given"
+    );
+    assert!(output.status.success(), "{error}");
+}
+
+#[test]
 fn validator_replaces_a_card_whose_secret_it_has_lost() {
     let mut network = TestNetwork::start(&[]);
     network.publish_change(0, "--refresh");
