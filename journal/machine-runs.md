@@ -61,6 +61,28 @@ In the first run, those were 5%, and 25 to 37%. No history contradicted the log,
 A change of members through the validators has run only with 31 processes, and loopback cannot drop unsynced writes of 150 validators.
 Does `fault-run.toml` keep every promise with 49 hostile members, two power cuts, a replaced member and a wipe? How long does the change take?
 
+## The third run's median
+
+The run kept every promise, but its p50 was 1,591 ms, against 926 ms for 45 s of the same attack on other machines. The backlog of the clients gives the mean latency of each period, and saved receipts give the rates.
+
+| Seconds | Period | Mean latency, s | Blocks/s | Views/s |
+|---|---|---|---|---|
+| 15 to 30 | Before the proposal of the change | 2.0 | 2.5 | 2.5 |
+| 30 to 53 | Key ceremony | 2.0 | 2.5 | 2.5 |
+| 80 to 130 | Key ceremony, after the first cut | 1.8 | 2.4 | 2.6 |
+| 130 to 183 | Until the handover | 2.1 | 2.2 | 2.4 |
+| 190 to 240 | New epoch, with the wipe | 1.6 | 2.8 | 3.0 |
+| 240 to 398 | New epoch, in three parts | 1.4 to 1.5 | 2.9 to 3.2 | 3.4 to 3.6 |
+| 423 to 449 | After the second cut | 1.7 | 2.7 | 3.2 |
+
+- Nothing grows with time, the delay precedes the ceremony and the cuts, and the short interval stayed on.
+- Slow machines explain it best. Steal time was 31% of the demanded CPU time at the median host, and 58 to 68% at five honest ones. With 49 votes withheld, the quorum of 101 needs the slowest of them.
+  The handover added a 102nd honest member. Validators logged `not keeping up with the load` 835 times before it, and twice afterwards.
+- The skip list is only in memory. A new epoch and a cut of all validators empty it, so the same hostile leaders fail again. That may explain the last row.
+- A difference in the code is not excluded. The faster run had another commit, and its steal time was not kept.
+
+The time after the cuts is in [its own entry](bugs/stall-backlog-collects-at-censors.md).
+
 ## Questions for the fourth run
 
 Simulations reproduced the 23 s stall and the slower peak, and both have fixes. Do they hold on machines? This plan has a control, and alternates both versions at the peak.

@@ -31,6 +31,12 @@ const CREDIT_BURST_PERIOD: u32 = 4;
 const PREFERRED_QUEUE_COST: u32 = 1;
 const UNPROVEN_COST: u32 = 2;
 const QUEUE_COST: u32 = 3;
+/// In units of Δ. It exceeds the sum of the costs above, so a withholding validator is a last choice.
+const WITHHOLDING_COST: u32 = 6;
+
+/// In a long stall, a validator that holds this many transfers gets no more that prefer another.
+/// Honest validators refuse once they are full, so those that never answer would get all the rest.
+const MAX_STALL_IN_FLIGHT: usize = 32;
 
 /// The consecutive transfers that have gone to the validator at the cursor. A group shares
 /// one search and, in the driver, one packet. If every transfer needed its own, a busy client would
@@ -64,6 +70,11 @@ impl<C> Submitter<C> {
         self.is_usable(now, link)
             && link.has_capacity(now)
             && (!self.is_stall_probe(now, link) || self.budgets.stall_probes.has_token())
+            && (link.in_flight_count < MAX_STALL_IN_FLIGHT || !self.is_long_stall(now))
+    }
+
+    fn is_long_stall(&self, now: Duration) -> bool {
+        now > self.progress_at + STALE_FACTOR * self.config.attempt_timeout
     }
 
     fn is_stall_probe(&self, now: Duration, link: &Link) -> bool {
@@ -74,7 +85,9 @@ impl<C> Submitter<C> {
     fn estimate_cost(&self, now: Duration, link: &Link) -> Duration {
         let is_unproven = !link.is_proven || self.proven_count < MIN_PROVEN_COUNT;
         let is_filling = link.pacer.get_queue_state(now) != QueueState::Empty;
-        let cost = UNPROVEN_COST * u32::from(is_unproven) + QUEUE_COST * u32::from(is_filling);
+        let cost = UNPROVEN_COST * u32::from(is_unproven)
+            + QUEUE_COST * u32::from(is_filling)
+            + WITHHOLDING_COST * u32::from(self.is_withholding(now, link));
         cost * self.get_delay_bound()
             + link
                 .peak_lag

@@ -370,6 +370,66 @@ fn backlog_of_an_outage_causes_few_refusals() {
     assert!(model.get_latency_ms(0, 1.0) <= 12_000 + 3000);
 }
 
+/// All validators are down for 4 s, and make no block for `stall_seconds` more. 49 are censors, and
+/// the bank's own validator returns as `own`. Returns the time from the first block's cut to the
+/// last receipt of the backlog.
+fn measure_drain_after_power_cut_ms(rate: u64, stall_seconds: u64, own: Behavior) -> u64 {
+    let mut model = Model::with_shedding(150, true);
+    (model.lane_rate, model.lane_capacity, model.grants_credit) = (1500, 1000, true);
+    let set_behaviors = |model: &mut Model, honest: Behavior, own: Behavior| {
+        model.behaviors.fill(honest);
+        model.behaviors[0] = own;
+        (1..148)
+            .step_by(3)
+            .for_each(|index| model.behaviors[index] = Behavior::Censor);
+    };
+    let resumed_ms = (14 + stall_seconds) * 1000;
+    model.stall_ms = 10_000..resumed_ms;
+    set_behaviors(&mut model, Behavior::Honest, Behavior::Honest);
+    model.run_load(10, rate, |_| 0);
+    model.behaviors.fill(Behavior::Crashed);
+    model.run_load(4, rate, |_| 0);
+    let stalled_own = match own {
+        Behavior::Honest => Behavior::AlwaysBusy,
+        _ => own,
+    };
+    set_behaviors(&mut model, Behavior::AlwaysBusy, stalled_own);
+    model.run_load(stall_seconds - 2, rate, |_| 0);
+    set_behaviors(&mut model, Behavior::Honest, own);
+    model.run_load(14, rate, |_| 0);
+    model.finish();
+    assert!(model.refusals_ms.is_empty());
+    let backlog = (model.latencies_ms.iter()).filter(|(at_ms, _)| *at_ms < resumed_ms);
+    let receipt_times_ms = backlog.map(|(at_ms, latency_ms)| at_ms + latency_ms);
+    receipt_times_ms.max().unwrap() - resumed_ms
+}
+
+/// Honest validators refuse during a stall, and censors do not.
+#[test]
+fn backlog_of_a_power_cut_does_not_collect_at_censors() {
+    for (rate, stall_seconds) in [(1000, 5), (4000, 11)] {
+        let drain_ms = measure_drain_after_power_cut_ms(rate, stall_seconds, Behavior::Honest);
+        assert!(
+            drain_ms <= 2000 + COMMIT_MS,
+            "rate={rate} drain_ms={drain_ms}"
+        );
+    }
+}
+
+#[test]
+fn resends_after_a_power_cut_avoid_validators_that_hold_stale_transfers() {
+    let drain_ms = measure_drain_after_power_cut_ms(100, 5, Behavior::Crashed);
+    assert!(drain_ms <= 2000 + COMMIT_MS, "drain_ms={drain_ms}");
+}
+
+/// The backlog of 100 transfers a second fits under the limit of transfers in flight at each censor.
+#[test]
+#[should_panic(expected = "drain_ms=")]
+fn known_issue_small_backlog_of_a_power_cut_does_not_collect_at_censors() {
+    let drain_ms = measure_drain_after_power_cut_ms(100, 11, Behavior::Honest);
+    assert!(drain_ms <= 2000 + COMMIT_MS, "drain_ms={drain_ms}");
+}
+
 #[test]
 fn spread_transfers_share_messages() {
     let mut model = create_model(150);
