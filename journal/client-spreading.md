@@ -65,3 +65,27 @@ validators from 2.1 to 1.1 s. The median refusal then takes 690 ms instead of 22
   and a fiftieth of the others, which no routing changes.
 - On a machine with many times more runnable threads than cores, 60,000/s on four validators acknowledged 15,000 to 19,000/s, with over a hundred suspensions. The cause was not established.
 - The Python client has no heartbeats, and its calls time out, so a stall of over 7.2 s costs one more copy of each transfer.
+
+## A bank above its lane, under attack
+
+Under `saturate-lanes`, the busiest bank leaves its own healthy validator because the loans are shared equally. The 49 hostile lanes ask for as much as its lane, and nothing tells them apart.
+By calculation, each then gets about 0.76 MB/s, and 8,000 transfers a second need 1.9. Giving that to all 50 would take 95 MB/s, above the whole budget.
+Favoring older loans would reward an attack that starts early. Only a lane weight is sound.
+
+So client rules were tried. The first scenario has 31 validators, of which 10 run `censor-stall` with `saturate-lanes` from view 5. It has a budget of 3.2 MB/s, 150 ms of jitter, and
+3,000 transfers a second for 15 s, 80% of them from one bank. The second starts with 7,500 a second, so that hostile validators have earned trust and the lanes are fuller.
+The third is that of `known_issue_failover_adds_no_stall_for_a_bank_that_exceeds_its_lane`. Each cell is the mean p99 in ms, before and after.
+
+| Rule | First, 6 to 12 seeds | Second, 10 seeds | Third, 8 to 10 seeds |
+|---|---|---|---|
+| No client rule, and a weight of 20 for that lane | 3,811; 3,213 | | |
+| An overdue transfer goes only to a validator that has delivered since its submission | 3,996; 4,028 | | 1,986; 1,995 |
+| Validators with recent receipts go before all others, even with a filling queue | 3,996; 3,996 | | 1,986; 2,058 |
+| A resend to a validator without recent receipts has a copy | 3,996; 3,998 | | 1,986; 1,986 |
+| Seven of eight first attempts there have a copy too | 3,811; 3,241 | | 1,986; 2,701 |
+| Two of three do, and only until four validators deliver | 4,006; 3,579 | 3,889; 4,308 | 1,971; 1,992 |
+| Leave a quiet validator once another has delivered a transfer that was sent Δ later, even late | 4,006; 3,813 | 3,889; 3,822 | 1,971; 1,970 |
+| The same with 4Δ | 4,006; 4,006 | | |
+
+None was kept. A copy from the start gains as much as a weight while lanes are idle, and loses as much when they are nearly full. An attacker can also avoid it by delivering first.
+Its receipt proves neither holder, so the client learns later whom to trust. The rule with Δ gains up to 5%, but failed `irregular_heartbeats_under_overload_cause_few_resends`.

@@ -95,3 +95,32 @@ These times use a Δ of at least 100 ms. They grow with the measured [quorum rou
 
 A high grant hides no lower one. A false low one counts only as far as the lag confirms it: down to about a quarter of the throughput at 20Δ. No grant lowers the rate below
 1/64 of the budget, or below one transfer per lane and second.
+
+## Draining the queues of slow links
+
+None of these was kept. Each cell is the mean p99 in seconds. `slow-validators` has seeds 1 to 4, and `long-paths` seeds 1 to 3 unless stated.
+The attack is the first scenario in [client-spreading.md](client-spreading.md#a-bank-above-its-lane-under-attack), with seeds 1 to 16 unless stated.
+
+| Change | `slow-validators` | `long-paths` | Attack |
+|---|---|---|---|
+| None | 8.4 | 14.3 | 4.12; 3.81 with seeds 1 to 8 |
+| A: a congested window holds 70% of the deliveries. With B and C: | 5.0 | 20.0 with seed 1, which fails its test | |
+| B: congestion starts at 1.3 window periods instead of 2 | | | 4.03 with seeds 1 to 8 |
+| C: the initial headroom shrinks in the last period before congestion | | 14.3 | 3.81 with seeds 1 to 8 |
+| B and C | 4.7 | 14.9 | 4.42, with 46% more resends |
+| Instead, that headroom shrinks from the first delay on | 6.3, against 7.4 with seeds 1 to 8 | 14.8 | 4.25 |
+
+B and C nearly halve the p99 of slow links. But an owner cannot tell that queue from a batch that hostile validators and jitter delay, and the latency under attack comes first.
+They also left the slowest receipt above 10 s in four of eight seeds, against six without them. A budget that fits the links does better: 1.5 MB/s gave 2.8 to 3.4 s.
+
+## What credit has not replaced
+
+Each mechanism was turned off alone, and each stays. The simulated figures are means of three seeds.
+
+| Without | Loss |
+|---|---|
+| The pacer's limit on the rate | `busy` answers rose from 7,567 to 13,494 in `budget-overload`, and from 8,146 to 17,551 in `slow-validators`. Latency was no worse. Eleven tests of the client's model failed. |
+| The pacer's ceiling | None in three scenarios. Two tests of the model failed: on refusals after an outage, and on goodput with late refusals. |
+| Loans, which leaves only the spare rate | `large-memos` acknowledged 39,197 instead of 45,750. The slowest receipt of `budget-overload` took 3.7 s instead of 2.3. |
+| The pause of live data | Two of four seeds of `saturated-lanes` failed a check. |
+| Only the pause for a short lag | None in 24 seeds of `saturated-lanes` and two seeds each of four catch-up scenarios. It is the best candidate, but needs runs on real processes: the simulator has no limit for each path. |
