@@ -43,6 +43,12 @@ The p99 of the stored round in ms, simulated. It includes the last 1 to 2 s of t
 | 16, 600 ms, 3 | 4,163 | 9,978 | 4,557 | 4,166 |
 
 The 9,978 is how the third cause was found. Hostile owners can still raise the measured delay, by sending their own batches late, and so restore the 3 s at a validator whose answers are slow. No behavior does that yet.
+Ignoring the f longest delays, by sender, prevents that, and changed the three runs with 49 validators to 911, 449 and 1,893. It was removed, because three tests of overloaded links then failed, with a p99 of 10 and 12 s in two.
+Their queues probably differ widely between connections. Untried: the longer of that value and the delay of the batch's own lane.
+
+On 150 other machines, with the three changes and without the one below, the same attack had a p99 of 3.2 s. No validator was behind there, so that run does not test them.
+Under `split-vote-silent+hide-ancestors`, one slow validator once took 5 s to fetch 788 hidden batches, while all others sequenced that block at once. Its host retransmitted 157 packets a second, so one late connection may have raised its wait to 3 s.
+With 49 simulated validators and a constant delay of 300 ms, the same fetch took under 1 s. That stall is open.
 
 ## Repeated shards
 
@@ -54,6 +60,8 @@ Simulated with 150 validators, `inflate-delays` and 12% of preemption. Each cell
 | Seed | Without `repeat-shards` | With it, before | With it, after |
 |---|---|---|---|
 | 1 | 1,640, 3,974, 0.27 | 2,176, 5,322, 0.39 | 1,763, 3,987, 0.29 |
+| 2 | 2,178, 6,371, 0.24 | 5,158, 10,246, 0.36 | 2,238, 6,512, 0.27 |
+| 3 | 1,575, 3,795, 0.27 | 2,179, 5,571, 0.37 | 1,915, 5,056, 0.28 |
 
 This removes the cheapest way to cause those packets, and not the worst case: valid erasure-coded batches cause as many, within their lanes' rates.
 
@@ -61,3 +69,8 @@ This removes the cheapest way to cause those packets, and not the worst case: va
 
 The five slowest machines of each run got 0.9 to 1.5 cores in all, while the median machine used 1.5 to 1.6. Their vote syncs took 14 to 36 ms instead of 3, and they retransmitted 90 to 210 packets a second.
 In the median view, the last honest validator saw the proposal 109 to 167 ms after the median one, and the first notarization followed 154 to 242 ms later. So those machines were saturated, and only fewer packets can shorten such rounds.
+
+## Hostile turns
+
+On the slow machines, four hostile turns took 2.3 to 5 s each, because the timeout unit follows the slowest honest round trip. `timing.round_trip_gain_percent = 50` lowered the p99 of the three runs without `repeat-shards` to 3,157, 5,306 and 3,430.
+It was not adopted: [a needed slow disk](measured-timeouts.md) was better off with 100, and that case was not measured again.
