@@ -45,3 +45,12 @@ The prototype of A had no such limit, and counted a validator as absent below th
 
 - **Credit ignored the transfers' length,** because that field was never updated. This was a bug, and is fixed. With four overloaded validators it explained up to a fifth of the `busy` answers.
 - **The standby's wait of up to 0.75 s** matched the added dispersal on the slower machines. But the division was off there.
+
+## On machines
+
+Both versions then ran alternately on the same 150 machines, with one budget. The p99 was 1,360 and 1,487 ms for 0.4.0, and **7,805 and 1,745 ms** with these changes.
+The second run of each version failed, because one validator was still behind at the end. The validators' stages were about equal: a batch was durable within 1.1 to 1.3 s at p99 in all four.
+
+The difference was at the two generators of the busiest bank. In the worst run, one sent up to 6.9 s late and made 74% of all resends. Its twin, with the same load, was 18 ms late.
+In the other run, both had 14 to 23% more load than in the runs of 0.4.0, and their clients lagged by 0.3 to 0.4 s. Whether the host or the client's own CPU time caused that is unknown.
+The next step is a profile of one client that spreads 100,000 transfers a second over 150 validators.

@@ -184,7 +184,7 @@ fn slow_signature_checks_do_not_start_the_standby_validators() {
 #[test]
 fn even_load_is_not_erasure_coded_although_the_budget_has_spare_rate() {
     let mut cluster = Cluster::new(VALIDATOR_COUNT, Parameters::default());
-    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(24_000_000);
+    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(26_500_000);
     (0..VALIDATOR_COUNT).for_each(|index| cluster.start(index));
     cluster.run_for(2200);
     let mut count_shards = |duration_ms: u64| {
@@ -199,8 +199,8 @@ fn even_load_is_not_erasure_coded_although_the_budget_has_spare_rate() {
         let messages = (0..VALIDATOR_COUNT).flat_map(|index| cluster.iter_sent(index));
         (messages.filter(|message| matches!(message, Message::Fragment(_)))).count()
     };
-    count_shards(2500);
-    assert_eq!(count_shards(1000), 0);
+    count_shards(1500);
+    assert_eq!(count_shards(3000), 0);
 }
 
 #[test]
