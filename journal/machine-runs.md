@@ -86,3 +86,7 @@ The time after the cuts is in [its own entry](bugs/stall-backlog-collects-at-cen
 ## Questions for the fourth run
 
 Simulations reproduced the 23 s stall and the slower peak, and both have fixes. Do they hold on machines? This plan has a control, and alternates both versions at the peak.
+
+## Questions for the fifth run
+
+Release 0.4.0 had a p99 of 2.5 s with 300 validators, and 20 s under attack. Only simulations show what compact statements and measured timeouts change at that size. What does `large-network.toml` give on 300 machines?
