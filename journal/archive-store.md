@@ -1,14 +1,14 @@
 # History in an object store
 
 **Problem.** The log grows by 358 GB a day at 20,000 transfers a second, and banks keep it for ten years. Retention pruned whether or not an export had succeeded.
-An earlier model-written study measured 57 s for a wiped validator to fetch 4.9 GB, which is 35 hours for 30 days, and a cold start of 4.4 s with that many segments.
+An earlier run measured 57 s for a wiped validator to fetch 4.9 GB, which is 35 hours for 30 days, and a cold start of 4.4 s with that many segments.
 
 ## Options
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | What is uploaded | Archives, which verify alone | Segments: they differ between validators, and refer to earlier segments. |
-| Compression | Columns and an account dictionary, in frames of 4 MiB, at zstd level 1 | In the study, plain frames of 256 transfers took 145 bytes, columns of 20,000 took 126, and columns of 1.2 million 112. A receipt reads a whole frame. No other level was measured. |
+| Compression | Columns and an account dictionary, in frames of 4 MiB, at zstd level 1 | In a prototype, plain frames of 256 transfers took 145 bytes, columns of 20,000 took 126, and columns of 1.2 million 112. A receipt reads a whole frame. No other level was measured. |
 | Proof of absence | The uploader signs a catalog, whose digests cover each index page and frame | Confirmation of digests by f + 1 members: it needs equal object boundaries and compressed bytes everywhere. A joiner therefore rebuilds its indexes. The identity key: it rotates, and observers have none. |
 | The catalog | One signed object per 4,096 heights, under a computable name | A local file, which grows and which a wiped node must download. A copy-on-write tree: one lost node hides a subtree. Listings alone prove nothing. |
 | The index | A separate object | Inside the archive: it belongs to one bank, and the blocks belong to all. |

@@ -19,7 +19,7 @@ prepare, and by then the shares exist, so the same configuration must be able to
 packages. The first version missed one place: the API took the second package for a repetition of the first, and reported success without storing it.
 The simulator bypasses the API, so only the tests with real processes found that.
 
-The cost is that a hostile next member can delay a change until operators skip it. The reviewer's script for retention expected activation with two ready members
+The cost is that a hostile next member can delay a change until operators skip it. The reviewing model's script for retention expected activation with two ready members
 stopped, and the script for the fork expected the opposite. Both cannot hold; 2 departed + 2 stale + 1 hostile is a quorum of 7.
 
 The fork has no complete fix under asynchrony, so `docs/internals/epochs.md` states the bound. Rejected: stop voting once f + 1 members claim a later epoch. With 49 hostile, 49 departed and 3 stale

@@ -42,7 +42,7 @@ log 13 to 20 s. Shards by id would be more even under Zipf senders, but `forged`
 **Each machine records its own faults.** Copying times from the fault scheduler into the record by hand made a run
 hard to repeat. A fault is now one line per validator, timed by that machine's uptime, which clock jumps leave alone.
 
-**The audit is a separate flag.** The Python client verifies about 15,000 transfers a second and needs packages, so
+**`--audit` is a separate flag.** The Python client verifies about 15,000 transfers a second and needs packages, so
 it runs on the small local records only. It removes the need to trust `follow` for signatures and proofs.
 
 **Retention runs under libfaketime.** The shortest period is an hour. Making the first blocks three hours in the past

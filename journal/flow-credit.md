@@ -25,9 +25,9 @@ Only the last was built.
 | Option | Why not |
 |---|---|
 | A byte window for each pair of validators | It needs n² messages, and shards come from all peers and not from their owner. Reports already return such credit for free. |
-| The budget is the (n - f)-th highest reported rate, as a study proposed | f validators report a high rate and withhold their stored votes. The slow honest ones are then needed, and ignored. |
+| The budget is the (n - f)-th highest reported rate, as first planned | f validators report a high rate and withhold their stored votes. The slow honest ones are then needed, and ignored. |
 | Each validator publishes its capacity all the time | Throughput shows capacity only during a backlog. |
-| A lower static budget | In a study it took a p99 of 8 to 9 s to 3.7 s, and halved the receipts. |
+| A lower static budget | In an earlier experiment it took a p99 of 8 to 9 s to 3.7 s, and halved the receipts. |
 | **A validator with a backlog grants its throughput. The lowest grant binds while blocks are late.** | A healthy network sends nothing, at any size. |
 
 ## What each step gained
@@ -52,7 +52,7 @@ The pause itself stays: a validator that no quorum needs must not slow the other
 
 | Change | Result |
 |---|---|
-| Repeats are joined | After an outage with 165,000 retries, receipts were normal in 16 s and none was missing. A study had measured 66 s and 10,160 on 0.4.0. |
+| Repeats are joined | After an outage with 165,000 retries, receipts were normal in 16 s and none was missing. An earlier run had measured 66 s and 10,160 on 0.4.0. |
 | A standby validator waits longer while its own checks are slow | Tested, not timed. Waiting while reports still arrive was rejected, because hostile validators could send them one by one. |
 | Block streams are paced | 50 streams on 1 Gbit/s, release builds: the p99 fell from 2,492 to 1,179 ms, and the uplink from 125 to 53 MB/s. A ledger that catches up from a validator now gets at most 48 MB/s. |
 

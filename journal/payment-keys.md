@@ -18,7 +18,7 @@ The message contains the sender, so two accounts never publish signatures with o
 ## Tokens
 
 A token cannot put a spelling into its nonce, so its tags hash the exact reference. The rule for files still refuses a rewritten row, as an equal payment.
-The tags' secret is the token's signature over a fixed message, as the study proposed. Signing twice detects only random nonces. A token with other deterministic nonces would change every id,
+The tags' secret is the token's signature over a fixed message, as first planned. Signing twice detects only random nonces. A token with other deterministic nonces would change every id,
 so the state file also keeps a fingerprint of that secret. After a refused PIN no login follows, because a pool's retries would lock the token.
 
 A model that tested this imported a key file's seed into the token, to keep its address, and a reference was paid again under the new tags. A token's slots are now offset by its secret,
