@@ -1,7 +1,7 @@
 # Comparing releases on one machine
 
 The new flow control had to leave 4 and 16 validators no slower than 0.2.0 (5e03e78), and 150 processes no slower than 0.1.0
-(6cbc05c). The second target was missed at first, and is met since overloaded validators take certificates from peers. [Performance](../docs/reference/performance.md#one-machine) lists the runs, from
+(6cbc05c). The second target was missed at first, and is met since overloaded validators take certificates from peers. [A later section](#commit-cd84bca-against-earlier-releases) lists the runs, from
 idle machines with 32 AMD EPYC virtual cores without AVX-512 IFMA.
 
 ## A suspicion that did not reproduce
@@ -142,3 +142,106 @@ The wait also hid the `bisection` weakening: its validators became overloaded an
 Half of Commonware's time would be 45 ms, against 56. The consensus thread is now half of a view. It makes about 700 control writes per block on this machine, where three
 rounds of votes need 447. One slot of reports adds 149, and health queries with their answers up to 55. The slot lets validators confirm the early flush in time to notice a censoring leader,
 so it stays. Sending health queries with a vote would save an estimated 1 ms, and was not built.
+
+## Commit cd84bca against earlier releases
+
+The tables below come from idle machines with 32 AMD EPYC virtual cores **without** AVX-512 IFMA, where cryptography costs
+several times as much. All validators and the load generator share the machine, on loopback. The commits of one table ran
+alternately, each with its own load generator. Cells list every run in order. Latency is in milliseconds, and CPU and memory are
+means per validator. Every transfer was acknowledged in the comparisons with releases.
+
+    cargo build --release -p morrow
+    scripts/measure-devnet VALIDATORS RATE SECONDS
+
+### 4 and 16 validators, against 0.2.0
+
+Runs of 6 s, with data on ext4. Commit 5e03e78 is 0.2.0.
+
+| Validators | Transfers/s | Commit | p50 | p99 | CPU ms per second | Peak MiB |
+|---|---|---|---|---|---|---|
+| 4 | 20,000 | 5e03e78 | 635, 630, 639 | 1,117, 1,109, 1,123 | 493, 465, 513 | 114, 109, 112 |
+| 4 | 20,000 | cd84bca | 625, 634, 636 | 1,114, 1,119, 1,123 | 472, 529, 515 | 110, 106, 109 |
+| 16 | 20,000 | 5e03e78 | 639, 642, 645 | 1,132, 1,136, 1,132 | 557, 559, 564 | 108, 107, 108 |
+| 16 | 20,000 | cd84bca | 637, 640, 648 | 1,125, 1,128, 1,137 | 565, 587, 580 | 107, 106, 110 |
+| 4 | 80,000 | 5e03e78 | 814, 829, 813 | 1,347, 1,377, 1,348 | 1,761, 1,892, 1,787 | 207, 209, 204 |
+| 4 | 80,000 | cd84bca | 413, 419, 406 | 739, 756, 575 | 1,741, 1,808, 1,855 | 208, 211, 193 |
+
+At 20,000 transfers/s, the latency equals that of 0.2.0 within the spread of the runs, and sixteen validators take 4% more CPU time. At 80,000,
+cd84bca completes four views a second, which halves the p50 for the same CPU time.
+
+### 150 validators, against 0.1.0
+
+With `TMPDIR=/dev/shm`, for 12 s at 10 transfers/s and 8 s at 2,000. Commit 6cbc05c is 0.1.0.
+
+| Transfers/s | Commit | p50 | p99 | CPU ms per view | Peak MiB |
+|---|---|---|---|---|---|
+| 10 | 6cbc05c | 760, 738, 736 | 1,248, 1,236, 1,232 | 63.0, 61.2, 58.2 | 49, 49, 49 |
+| 10 | cd84bca | 660, 676, 721 | 1,158, 1,165, 1,165 | 54.9, 58.0, 56.0 | 64, 65, 65 |
+| 2,000 | 6cbc05c | 913, 928, 904 | 1,407, 1,430, 1,409 | 148.1, 146.0, 140.3 | 62, 63, 63 |
+| 2,000 | cd84bca | 894, 891, 913 | 1,386, 1,391, 1,408 | 126.1, 130.9, 130.8 | 83, 83, 83 |
+
+By medians, the p99 is 71 ms lower than in 0.1.0 at 10 transfers/s and 18 ms lower at 2,000. The CPU time is 8 to 10% lower, and the memory a third higher.
+
+The 150 processes compete for 32 cores, so they become [overloaded](../docs/internals/protocol.md#modes) and take most certificates from each other. A validator with cores of
+its own combines every quorum itself. With that work, a view at 10 transfers/s costs 78 to 83 ms on this machine.
+
+### Commit cd84bca against Simplex
+
+The method is [the same as above](#against-commonwares-threshold-simplex).
+
+| System | CPU ms per validator and view | Peak MiB |
+|---|---|---|
+| Simplex | 88.7, 94.6, 90.1 | 87, 86, 86 |
+| Morrow, cd84bca | 54.9, 58.0, 56.0 | 64, 65, 65 |
+
+**The target of half of Commonware's CPU time is missed:** Morrow takes 61 to 62%. It checks shares in three rounds, where Simplex
+has two. Whole views of this commit have not been compared on a CPU with IFMA. [Cryptography](../docs/internals/cryptography.md#cost) compares one notarize round, with and without it.
+
+## Earlier figures of the interfaces
+
+### Gateway
+
+Four validators and the gateway ran on a 32-core AMD EPYC virtual machine, without TLS. One key paid new references in batches of 100, with stored receipts. Each row has three runs.
+
+| Script | Offered | Result |
+|---|---|---|
+| [`measure-gateway-capacity`](../scripts/measure-gateway-capacity), with 8 cores for the gateway | 100,000/s for 12 s | All paid, with a p99 of 758, 748 and 794 ms, under 600 MiB of memory and 290 bytes of state each |
+| The same | 300,000/s for 10 s | 1.22, 1.27 and 1.31 million paid, with a p99 of 1.8, 1.7 and 2.0 s |
+| [`measure-gateway`](../scripts/measure-gateway) | 20,000/s for 6 s | The p99 is 58, 14 and 15 ms above that without a gateway |
+
+### Python
+
+One process got 26,400, 27,900 and 26,700 verified receipts a second from `submit_all` (300,000 presigned transfers, four local validators, one-second blocks,
+four cores of a busy AMD EPYC). Signing takes another 50 µs each. Repeated or expired transfers, and all transfers to validators of release 0.4.0, go one by one, at 1,000 to 2,000 a second.
+
+On a shared machine, `follow` verified 62,100 to 68,500 transfers a second in three reads of 100,000, and the example ledger applied 20,100 to 24,800.
+
+### Commands
+
+`TMPDIR=/dev/shm scripts/measure-client`, three runs on an idle machine with 32 AMD EPYC virtual cores, at commit 083f898. It
+times whole processes against four validators on loopback, with their output going through a pipe.
+
+| 10 s of traffic at | `follow --json`, ms | Times the live rate, worst run | `receipt`, ms | `verify`, ms |
+|---|---|---|---|---|
+| 20,000/s | 104, 119, 115 | 84 | 10, 12, 9 | 6, 6, 9 |
+| 200,000/s | 922, 910, 809 | 10.8, for a target of 10 | 14, 10, 17 | 10, 6, 7 |
+| 2,000/s with 4 KiB memos | 218, 207, 183 | 45 | 9, 9, 10 | 9, 8, 6 |
+
+At 200,000/s `follow` uses two to three cores, and needs 3 Gbit/s to stay at ten times the live rate.
+
+### Cost of a failover
+
+Seven local validators at 5,000 transfers/s for 12 s, of which 40% prefer the faulty one. The runs are short, so the one
+failover decides p99. Three runs each of `morrow bench load --busiest-validator 6 --busiest-share 0.4`, on a busy shared
+32-core AMD EPYC:
+
+| The busiest validator | p99, ms | Maximum, ms |
+|---|---|---|
+| Is killed (`kill -9`) | 1,118, 1,108, 1,553 | 1,167, 1,142, 1,689 |
+| Hangs (`kill -STOP`) | 1,905, 1,827, 1,903 | 2,038, 2,128, 2,191 |
+| Is one of two attackers (`devnet --byzantine 2 --behavior censor`), who also lead views | 2,875, 2,968, 3,213 | 3,615, 4,661, 3,965 |
+
+## Release 0.4.0 against 0.5.0
+
+`scripts/measure-interfaces` first offered four validators 400,000 transfers/s. That exceeds the capacity of both versions on this machine: the p99 was 9 to 12 s in both,
+so the case measured only a queue. It now offers 250,000/s.
