@@ -135,6 +135,11 @@ impl<'a> RemoteDocuments<'a> {
             })?;
             let mut holders = BTreeSet::new();
             for (index, response) in responses {
+                // `validator_index` is only the node's claim, so it must match the node list.
+                let listed_member = self.network.connectors[index].get_member();
+                if listed_member.is_some_and(|id| u32::from(id.0) != response.validator_index) {
+                    continue;
+                }
                 if index == 0 && response.validator_index == request.member {
                     first_round = response.first_round;
                     holders.extend(response.holders);

@@ -28,7 +28,8 @@ enum Command {
 /// Sign this member's record with its admin key, and give it to every validator
 ///
 /// An omitted flag keeps its published value. It succeeds once a quorum of the validators holds the
-/// record, so list either your own validator first, or a quorum.
+/// record, so list either your own validator first, or a quorum. With --node, the first URL must be
+/// that of your own validator, because its word about the others is trusted.
 #[derive(clap::Args)]
 struct PublishArguments {
     /// Where other validators connect

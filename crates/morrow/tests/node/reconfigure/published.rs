@@ -329,3 +329,20 @@ fn known_issue_validator_without_documents_does_not_deny_a_pending_change() {
         "known issue: {text}"
     );
 }
+
+#[test]
+fn node_that_is_listed_as_another_member_cannot_confirm_a_record() {
+    let network = TestNetwork::start(&[]);
+    // The entry of member 0 answers as member 3, and claims that a quorum holds the record.
+    let url = format!("http://{}", network.get_address(3, 1));
+    let nodes = json!({"format_version": 1, "nodes": [{"index": 0, "url": url}]});
+    network.run_script(&format!("echo '{nodes}' > other-nodes.json"));
+    let output = network.run_client(
+        "member publish --config validator-3/config.toml --genesis genesis.json --nodes other-nodes.json --address 127.0.0.1:1",
+    );
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && error.contains("0 validators confirm"),
+        "{output:?}"
+    );
+}
