@@ -8,7 +8,7 @@ use crate::{Network, View};
 
 /// The number of low index bits that count the batches of one view.
 const SEQUENCE_BITS: u32 = 16;
-/// How many views an owner may be ahead of a validator that receives its batch.
+/// How many views an owner may be ahead of a validator that admits its batch.
 pub const MAX_OWNER_LEAD_VIEWS: u64 = 4;
 /// Hostile leaders cannot fail this many views in a row.
 const MIN_LEASE_VIEWS: u64 = 32;

@@ -2,13 +2,14 @@
 //!
 //! Data that exceeds a lane's rate or window waits here, before it is verified, stored or forwarded.
 //! An honest owner's data can arrive in a burst, or while its rate is changing, so waiting costs it
-//! less than a refusal would. Only data beyond the lane's memory is dropped.
+//! less than a refusal would. So does the data of an owner that is many views ahead, because a
+//! quorum of close validators can pass them within Δ. Only data beyond the lane's memory is dropped.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use morrow_types::{Batch, BatchId, Fragment, ValidatorIndex};
+use morrow_types::{Batch, BatchId, Fragment, ValidatorIndex, View, get_max_index};
 
 use super::table::LaneTable;
 use crate::flow::cost::Charge;
@@ -89,7 +90,12 @@ impl Inbox {
     }
 
     /// Gives a slot to all that the budgets allow now, and returns it.
-    pub fn take_admitted(&mut self, io: &mut Context, table: &mut LaneTable) -> Vec<Arrival> {
+    pub fn take_admitted(
+        &mut self,
+        io: &mut Context,
+        table: &mut LaneTable,
+        view: View,
+    ) -> Vec<Arrival> {
         let mut admitted = Vec::new();
         if self.lanes.is_empty() || !io.poll_timer(Timer::Admission, self.retry_at) {
             return admitted;
@@ -98,6 +104,10 @@ impl Inbox {
         self.retry_at = io.now + io.get_delay(FETCH_DELAY) / 2;
         self.lanes.retain(|lane, waiting| {
             while let Some(entry) = waiting.first_entry() {
+                // A report of a later index would bind this validator for longer than a lease.
+                if entry.key().index > get_max_index(view) {
+                    return true;
+                }
                 let is_needed = match entry.get() {
                     Arrival::Batch(batch) => table.needs_batch(&batch.id),
                     Arrival::Shard(fragment) => needs_shard(io, table, &fragment.batch),

@@ -40,9 +40,10 @@ fn batch_with_an_expired_or_distant_lease_is_not_stored() {
         cluster.network.get_expired_index(status.finalized_view),
         get_max_index(status.view),
     );
+    let last_waiting_view = status.view.plus(cluster.network.get_lease_views());
     for (index, expected_count) in [
         (expired_index, 0),
-        (max_index + 1, 0),
+        (get_max_index(last_waiting_view) + 1, 0),
         (expired_index + 1, 1),
         (max_index, 2),
     ] {
@@ -54,6 +55,21 @@ fn batch_with_an_expired_or_distant_lease_is_not_stored() {
             expected_bytes
         );
     }
+}
+
+#[test]
+fn batch_of_an_owner_that_is_far_ahead_waits_for_the_view() {
+    let mut cluster = Cluster::start_all(4);
+    cluster.run_for(2_500);
+    let view = cluster.get_status(0).view;
+    let batch = create_batch(3, get_max_index(view) + 1, &[cluster.create_transfer()]);
+    cluster.inject(3, 0, Message::Batch(batch));
+    while cluster.get_status(0).view == view {
+        assert_eq!(cluster.get_status(0).peers[3].lane_window_bytes, 0);
+        cluster.run_for(10);
+    }
+    cluster.run_for(100);
+    assert!(cluster.get_status(0).peers[3].lane_window_bytes > 0);
 }
 
 #[test]
