@@ -87,6 +87,39 @@ The time after the cuts is in [its own entry](bugs/stall-backlog-collects-at-cen
 
 Simulations reproduced the 23 s stall and the slower peak, and both have fixes. Do they hold on machines? This plan has a control, and alternates both versions at the peak.
 
+## Fourth run
+
+Commit 8217241b ran `search-results.toml` once. The median machine lost 5% of its time to its host, and the worst five 22 to 35%. No history contradicted the log.
+
+| Condition | Seconds | p50 | p99 | p99.9 | Median cores |
+|---|---|---|---|---|---|
+| No faults | 10 | 917 | 1,533 | 1,711 | 0.27 |
+| `inflate-delays+repeat-shards` | 45 | 1,252 | 3,241 | 3,502 | 0.46 |
+| `split-vote-silent+hide-ancestors` | 45 | 1,803 | 7,314 | 7,863 | 0.46 |
+| `stale-candidate+repeat-shards` | 45 | 956 | 2,432 | 3,138 | 0.43 |
+| 300,000/s, release 0.4.0 | 10 | 1,023, 954 | 1,360, 1,487 | 2,027, 1,652 | 1.44, 1.26 |
+| 300,000/s | 10 | 1,130, 1,133 | 7,805, 1,745 | 8,842, 2,073 | 1.32, 1.40 |
+
+The second peak run of each version failed its check, because one validator had not reached the compared height.
+No validator was behind when an attack began, so the run did not test [that fix](needed-validator.md). [The peak](peak-load.md) has its own analysis.
+
 ## Questions for the fifth run
 
 Release 0.4.0 had a p99 of 2.5 s with 300 validators, and 20 s under attack. Only simulations show what compact statements and measured timeouts change at that size. What does `large-network.toml` give on 300 machines?
+
+## Fifth run
+
+Commit 29b17de9 ran it once, on 300 machines with 4 cores. The median machine lost 2.5% of its time to its host, and the worst five 17 to 23%. Both runs passed their checks.
+
+| Condition | Seconds | p50 | p99 | p99.9 | Median cores | Median MB/s received |
+|---|---|---|---|---|---|---|
+| No faults | 20 | 683 | 1,373 | 1,914 | 0.68 | 10 |
+| 99 run `hide-blocks+flood-kinds` | 45 | 2,390 | 4,967 | 5,407 | 0.56 | 6.3 |
+
+- Without faults, the network used the short interval throughout, at four views a second. That lowers the p99 and raises the CPU time. Why it did so was not examined.
+- Under attack, 34 of 85 views were nullified, and the median round took 250 to 300 ms instead of 60. The attack may differ from the one that gave 20 s in 0.4.0, and the machines did.
+- 600 machines were not tried, because 300 missed their target under attack.
+
+## Questions for the sixth run
+
+What are the final code's figures, and does it still pass `fault-run.toml`? Machines vary so much that only `reference.toml`, which alternates it with 0.4.0 on the same machines, can show a gain or a loss.
