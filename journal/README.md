@@ -161,6 +161,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 
 - [The fault harness](fault-harness.md)
 - [A run with power cuts, a replaced member and a wipe](fault-run.md)
+- [Every attack on 150 machines, at commit 1157afc](attack-matrix.md)
 - [Clock, connection, sync and rolling-wipe faults in the harness](harness-environment-faults.md)
 - [Tests for the faults that have broken BFT systems](known-faults.md)
 - [Checks of earlier releases](release-checks.md)
