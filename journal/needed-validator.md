@@ -48,7 +48,28 @@ Their queues probably differ widely between connections. Untried: the longer of 
 
 On 150 other machines, with the three changes and without the one below, the same attack had a p99 of 3.2 s. No validator was behind there, so that run does not test them.
 Under `split-vote-silent+hide-ancestors`, one slow validator once took 5 s to fetch 788 hidden batches, while all others sequenced that block at once. Its host retransmitted 157 packets a second, so one late connection may have raised its wait to 3 s.
-With 49 simulated validators and a constant delay of 300 ms, the same fetch took under 1 s. That stall is open.
+With 49 simulated validators and a constant delay of 300 ms, the same fetch took under 1 s.
+
+## One late connection
+
+A scripted test shows that mechanism with four validators. Answers take 300 ms, and the owner of a hidden batch keeps sending one shard of it. The needed validator then sequenced the block 2,620 ms after the others, instead of with them.
+The delay of the batch's own lane was not tried, because a hostile owner controls it. Answers pass through the same queue as live data, and one peer cannot move their median. So that median now limits the wait for a finalized or guessed batch.
+
+*Late link* is `needed_validator.toml` without the partition, with `split-vote-silent+hide-ancestors` from view 3, and with another 1.5 s on the batches and shards from validator 2. Only its seed 3 stalled: seeds 1 and 2 had a p99 of 2.3 to 2.6 s before and after.
+`large-memos` overloads the needed links, where an early request only adds a duplicate.
+
+| Limit on the wait | Scripted lag, ms | Late link, seed 3: p99, ms | `large-memos`, seeds 1 to 6: % acknowledged | Their p99, s |
+|---|---|---|---|---|
+| None | 2,620 | 9,574 | 98, 94, 100, 100, 94, 95 | 5.9, 5.4, 4.6, 1.8, 6.5, 5.9 |
+| 2 medians | 340 | 4,317 | 78, 86, 96 | 6.8, 6.8, 5.7 |
+| 2 medians, only in lanes that block a finalized cut | | | 78, 86, 96, 100, 85, 96 | 6.8, 6.8, 5.7, 2.9, 7.8, 7.7 |
+| 2 medians, or twice the delay that f + 1 connections have | | | 79, 86, 96 | 6.4, 6.8, 5.7 |
+| 2 medians, at least 1 s | | | 88, 82, 94, 100, 83, 96 | 6.8, 6.6, 5.7, 1.8, 7.7, 7.7 |
+| **4 medians** | 880 | 4,317 | 89, 90, 100, 100, 94, 95 | 6.6, 6.5, 4.6, 1.8, 6.5, 5.9 |
+| 4 medians, at least 1 s | | 8,237 | 85, 94, 100, 100, 94, 95 | 5.9, 5.4, 4.6, 1.8, 6.5, 5.9 |
+
+Four medians cost `large-memos` 2% of its receipts on average. They changed the p99 of `slow-validators` from 8.9, 6.9 and 7.4 s to 8.9, 7.9 and 8.0 s. The minimum of 1 s looked safer at first, but lost most of the gain.
+The gain in simulations rests on one seed, and nothing proves that this mechanism caused the stall on 150 machines. A validator whose answers take 750 ms can still wait 3 s.
 
 ## Repeated shards
 

@@ -68,6 +68,11 @@ impl<K: Copy + Ord> Fetcher<K> {
         self.sources.is_slower_than(io.get_delay(ROUND_TRIP))
     }
 
+    /// Returns the median of the recent response times, or zero before the first answer.
+    pub fn get_median_answer_time(&self) -> Duration {
+        self.sources.get_median()
+    }
+
     pub fn contains(&self, key: &K) -> bool {
         self.requests.contains_key(key)
     }

@@ -1,13 +1,16 @@
 //! A validator has missed batches, and their blocks become durable only with its stored votes.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use morrow_core::encode_fragments;
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_index};
 use crate::lane_attacks::start_quorum;
 use crate::messages::{create_batch, create_child, create_report};
 
+const ANSWER_DELAY_MS: u64 = 300;
 const CHAIN_LENGTH: u64 = 40;
 const LANE: usize = 3;
 const TARGET: usize = 2;
@@ -109,4 +112,71 @@ fn answer_with_large_ancestors_fits_one_message() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(ancestor_counts), [1]);
+}
+
+/// Hides a batch of `LANE` from `TARGET`, whose answers each arrive `ANSWER_DELAY_MS` late. Returns the
+/// milliseconds from the sequencing of that batch at validator 0 to that at `TARGET`.
+fn measure_hidden_batch_lag_ms(cluster: &mut Cluster, sends_late_shards: bool) -> u64 {
+    const STEP_MS: u64 = 20;
+    cluster.set_filter(|_, to, message| {
+        to != TARGET || !matches!(message, Message::FetchedBatch { .. })
+    });
+    cluster.run_to_phase(700);
+    let batch = create_batch(LANE, get_first_index(cluster.get_status(0).view), &[]);
+    let fragments = encode_fragments(&cluster.network, &batch).unwrap();
+    let shard = Message::Fragment(Arc::new(fragments[TARGET].clone()));
+    for holder in [0, 1] {
+        cluster.inject(LANE, holder, Message::Batch(Arc::clone(&batch)));
+    }
+    cluster.inject_to_all(LANE, create_report(&[batch.id], &[batch.id]));
+    let (mut sent_count, mut answers, mut lag_ms) = (cluster.sent.len(), VecDeque::new(), 0);
+    for elapsed_ms in (0..10_000).step_by(STEP_MS as usize) {
+        if get_ordered_index(cluster, TARGET) == batch.id.index {
+            return lag_ms;
+        }
+        if get_ordered_index(cluster, 0) == batch.id.index {
+            lag_ms += STEP_MS;
+        }
+        for (from, to, message) in &cluster.sent[sent_count..] {
+            if *to == Some(TARGET) && matches!(message, Message::FetchedBatch { .. }) {
+                answers.push_back((elapsed_ms + ANSWER_DELAY_MS, *from, message.clone()));
+            }
+        }
+        sent_count = cluster.sent.len();
+        while answers
+            .front()
+            .is_some_and(|(due_ms, ..)| *due_ms <= elapsed_ms)
+        {
+            let (_, from, answer) = answers.pop_front().unwrap();
+            cluster.inject(from, TARGET, answer);
+        }
+        if sends_late_shards {
+            cluster.inject(LANE, TARGET, shard.clone());
+        }
+        cluster.run_for(STEP_MS);
+    }
+    panic!("validator {TARGET} has not sequenced {:?}", batch.id);
+}
+
+/// Each shard arrives later after the batch's availability, and so raises the measured delay of live data.
+fn measure_lag_with_late_shards_ms() -> u64 {
+    let (mut cluster, _) = start_quorum(4);
+    // The first slow answer makes `TARGET` classify its link as full.
+    measure_hidden_batch_lag_ms(&mut cluster, false);
+    let base_lag_ms = measure_hidden_batch_lag_ms(&mut cluster, false);
+    assert!(base_lag_ms <= ANSWER_DELAY_MS, "base_lag_ms={base_lag_ms}");
+    measure_hidden_batch_lag_ms(&mut cluster, true)
+}
+
+#[test]
+fn late_shards_postpone_a_finalized_batch_by_at_most_four_response_times() {
+    let lag_ms = measure_lag_with_late_shards_ms();
+    assert!(lag_ms <= 4 * ANSWER_DELAY_MS, "lag_ms={lag_ms}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_late_shards_of_one_peer_do_not_postpone_a_finalized_batch() {
+    let lag_ms = measure_lag_with_late_shards_ms();
+    assert!(lag_ms <= ANSWER_DELAY_MS, "known issue: lag_ms={lag_ms}");
 }
