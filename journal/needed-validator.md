@@ -55,7 +55,7 @@ With 49 simulated validators and a constant delay of 300 ms, the same fetch took
 A scripted test shows that mechanism with four validators. Answers take 300 ms, and the owner of a hidden batch keeps sending one shard of it. The needed validator then sequenced the block 2,620 ms after the others, instead of with them.
 The delay of the batch's own lane was not tried, because a hostile owner controls it. Answers pass through the same queue as live data, and one peer cannot move their median. So that median now limits the wait for a finalized or guessed batch.
 
-*Late link* is `needed_validator.toml` without the partition, with `split-vote-silent+hide-ancestors` from view 3, and with another 1.5 s on the batches and shards from validator 2. Only its seed 3 stalled: seeds 1 and 2 had a p99 of 2.3 to 2.6 s before and after.
+*Late link* is `needed_validator.toml` without the partition, with `split-vote-silent+hide-ancestors` from view 3, and with another 1.5 s on the batches and shards from validator 2. Only its seed 3 stalled: seeds 1, 2, 4 and 5 had a p99 of 2.3, 2.5, 2.5 and 2.9 s before, and 2.3, 2.6, 2.9 and 2.8 s after.
 `large-memos` overloads the needed links, where an early request only adds a duplicate.
 
 | Limit on the wait | Scripted lag, ms | Late link, seed 3: p99, ms | `large-memos`, seeds 1 to 6: % acknowledged | Their p99, s |
