@@ -245,3 +245,45 @@ failover decides p99. Three runs each of `morrow bench load --busiest-validator 
 
 `scripts/measure-interfaces` first offered four validators 400,000 transfers/s. That exceeds the capacity of both versions on this machine: the p99 was 9 to 12 s in both,
 so the case measured only a queue. It now offers 250,000/s.
+
+Commits 5b85010 and d4185b48 then ran alternately, three times each, on an idle 32-core AMD EPYC without AVX-512 IFMA. There are four validators and times are in milliseconds, unless stated.
+The host delayed the virtual cores by 6, 61 and 24 s in total in the runs of 0.4.0, and by 3, 16 and 9 s in those of 0.5.0, of about 1,000 s of CPU time each. That may have widened the gap at 250,000/s.
+
+| Measure | 0.4.0 | 0.5.0 |
+|---|---|---|
+| 16 validators, 20,000/s: p99 | 1,149, 1,135, 1,140 | 1,149, 1,129, 1,121 |
+| The same: p50 | 655, 646, 653 | 657, 642, 636 |
+| The same: CPU ms per second | 586, 566, 616 | 600, 594, 579 |
+| The same: MiB each | 112, 110, 111 | 148, 146, 141 |
+| 250,000/s, raised data budget: p99 | 3,174, 3,617, 4,641 | 2,333, 2,415, 1,832 |
+| The same: p50 | 2,075, 2,456, 3,121 | 1,635, 1,714, 1,321 |
+| The same: CPU ms per second | 4,942, 5,152, 5,326 | 4,442, 4,423, 4,569 |
+| The same: MiB each | 470, 446, 499 | 563, 557, 575 |
+| The same: unacknowledged transfers | 0, 0, 20,885 | 0, 0, 0 |
+| Gateway, 20,000/s in batches: p99 | 1,188, 1,163, 1,163 | 1,122, 1,134, 1,129 |
+| The same schedule without a gateway: p99 | 1,114, 1,105, 1,109 | 1,124, 1,119, 1,124 |
+| That gateway's peak MiB | 285, 310, 310 | 232, 244, 243 |
+| Gateway, 5,000/s singly: p99 | 1,172, 1,154, 1,165 | 1,137, 1,131, 1,174 |
+| The same schedule without a gateway: p99 | 1,102, 1,096, 1,093 | 1,091, 1,095, 1,094 |
+| `submit`, one payment | 284, 509, 482 | 385, 354, 367 |
+| `submit --file`, 1,000 rows | 497, 499, 496 | 487, 488, 492 |
+| Its rerun | 45, 44, 47 | 38, 49, 44 |
+| `submit --file`, 300,000 rows | 7,343, 9,292, 9,162 | 5,115, 6,114, 4,993 |
+| Its rerun | 478, 635, 608 | 1,082, 986, 1,192 |
+| `submit --file`, 20,000 rows with 4 KiB memos | 1,836, 1,762, 1,656 | 1,530, 1,627, 1,508 |
+| Its rerun | 328, 375, 348 | 294, 280, 380 |
+| `follow`, 10 s of 20,000/s | 187, 207, 213 | 730, 737, 732 |
+| `follow`, 10 s of 200,000/s | 1,030, 977, 1,061 | 7,219, 7,230, 7,230 |
+| `follow`, 10 s of 2,000/s with 4 KiB memos | 311, 310, 333 | 1,799, 1,810, 1,807 |
+| `receipt` at 20,000/s | 118, 126, 125 | 18, 24, 18 |
+| `receipt` at 200,000/s | 126, 130, 125 | 22, 25, 18 |
+| `receipt` with 4 KiB memos | 121, 123, 125 | 19, 23, 27 |
+| `verify` at 20,000/s | 7, 11, 10 | 8, 9, 9 |
+| `verify` at 200,000/s | 9, 10, 11 | 13, 13, 13 |
+| `verify` with 4 KiB memos | 8, 13, 7 | 9, 13, 14 |
+| Python, 30,000 transfers | 26,628, 20,521, 18,750 | 3,511, 3,543, 3,482 |
+
+`follow` is now bound by the limit on a validator's streams, which keeps them from delaying receipts: 2 million transfers of 170 bytes take 7.1 s at 48 MB/s. At 200,000/s a ledger therefore catches up at only 1.4 times the live rate, unless it follows an observer.
+The slower rerun, the larger memory and the 3 ms of `verify` at 200,000/s were not profiled.
+
+An earlier pass had one `submit` 90 ms slower. That did not recur: the new runs lie inside the range of the old ones.
