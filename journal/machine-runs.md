@@ -123,3 +123,14 @@ Commit 29b17de9 ran it once, on 300 machines with 4 cores. The median machine lo
 ## Questions for the sixth run
 
 What are the final code's figures, and does it still pass `fault-run.toml`? Machines vary so much that only `reference.toml`, which alternates it with 0.4.0 on the same machines, can show a gain or a loss.
+
+## Sixth run
+
+Commit d4185b48 ran both plans. [Performance](../docs/reference/performance.md) has the figures.
+
+- One attack [stopped receipts](bugs/saturated-lanes-stop-receipts.md).
+- Alternating runs of `hide-blocks+flood-kinds` had a median p99 of 4,942 ms, against 5,131 for 0.4.0. That is within the spread, so the first run's 1,997 against 3,450 is no evidence of a gain.
+- At 300,000/s the order of the versions was the reverse of the fourth run's. The current one had half of the resends and a quarter to a third of the `busy` answers.
+- The hosts started 8 s late, and so skipped the current version's run without faults. Release 0.4.0 had a p99 of 1,465 ms there.
+- The fault run failed one check: a generator's `bench check` did not finish in 138 s, for an unknown reason. It was not repeated. Its other checks passed.
+- The client's rule for backlogs changed little: the slowest receipt after a power cut took 19.8 s, against 21.0 in the third run.
