@@ -25,4 +25,9 @@ Validator 5 seems to have kept fetching batches and exchanging snapshots without
 
 Commit 38414a45 ran the same attack for 45 s on faster machines, with a p99 of 3.8 s. So this can be a regression, or an older bug that needs a lagging validator.
 Four later commits touch that path: 8395a298 and b472f5cc change fetching, f6e8fa54 changes snapshots, and the commit "Keep the batch of an owner that is many views ahead until its view" keeps batches in the inbox.
-The first step is to simulate this attack with the slow validator and outage of [the earlier stall](../needed-validator.md), on each of those commits.
+
+## An attempt to reproduce it
+
+`needed_validator.toml` ran for 35 s with this attack, three seeds, and bulk delays of 300, 700 and 1,500 ms, on commits d4185b48 and 9d6d1397.
+All 18 ran at once, and 16 ran out of memory, four of them at a limit of 8 GB. The two that ended were of d4185b48 at 1,500 ms. They had a p99 of 13.6 and 16.7 s, and no lasting halt.
+So the attempt shows nothing about the cause. The next one should run few simulations at a time, on each of the four commits.
