@@ -4,28 +4,38 @@ use rusqlite::{Error, ErrorCode};
 
 use crate::engine::errors::{Damaged, LostBlocks, OtherGeneration};
 
-/// Adds [`Damaged`] to the errors that SQLite returns for no intact file.
+/// The context of an error that either damage or a transient fault has caused. It is never stored.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a read has failed, or it is damaged. If this repeats on a working disk, replace it with a backup, or move it away and run `morrow reconcile --adopt-state`"
+)]
+struct Unreadable;
+
+/// Adds [`Damaged`] to the errors that SQLite returns for no intact file, and [`Unreadable`] to those
+/// that it can also return for one: a running statement reports `EIO` as corruption.
 pub fn classify_error(error: anyhow::Error) -> anyhow::Error {
-    let is_damage = error.downcast_ref().is_some_and(|error| match error {
-        Error::SqliteFailure(failure, _) | Error::SqlInputError { error: failure, .. } => matches!(
-            failure.code,
-            ErrorCode::DatabaseCorrupt
-                | ErrorCode::NotADatabase
-                | ErrorCode::ConstraintViolation
-                | ErrorCode::Unknown
-        ),
-        Error::QueryReturnedNoRows
-        | Error::QueryReturnedMoreThanOneRow
-        | Error::InvalidColumnType(..)
-        | Error::IntegralValueOutOfRange(..)
-        | Error::Utf8Error(..)
-        | Error::FromSqlConversionFailure(..) => true,
-        _ => false,
-    });
-    if is_damage && !error.is::<Damaged>() {
-        error.context(Damaged)
-    } else {
-        error
+    if error.is::<Damaged>() || error.is::<Unreadable>() {
+        return error;
+    }
+    match error.downcast_ref() {
+        Some(Error::SqliteFailure(failure, _) | Error::SqlInputError { error: failure, .. }) => {
+            match failure.code {
+                ErrorCode::ConstraintViolation => error.context(Damaged),
+                ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown => {
+                    error.context(Unreadable)
+                }
+                _ => error,
+            }
+        }
+        Some(
+            Error::QueryReturnedNoRows
+            | Error::QueryReturnedMoreThanOneRow
+            | Error::InvalidColumnType(..)
+            | Error::IntegralValueOutOfRange(..)
+            | Error::Utf8Error(..)
+            | Error::FromSqlConversionFailure(..),
+        ) => error.context(Damaged),
+        _ => error,
     }
 }
 

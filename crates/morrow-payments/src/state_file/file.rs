@@ -28,9 +28,10 @@ use crate::store::{self, StoreReader};
 
 /// Versions 1 and 2 are JSON lines. Version 3 has no checksums, and versions 4 and 5 have no block times.
 const FORMAT_VERSION: u32 = 6;
-pub(super) const APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
-/// Formats 4 and 5 have this instead while they are open, and after a kill.
-const OPEN_APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
+const APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
+/// Release 0.5.0 wrote this, and earlier ones did while a file was closed. Release 0.4 deletes the
+/// write-ahead log of a file that has it unless the lock file is empty, and only then reads the version.
+pub(super) const LEGACY_APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
 /// How long another process's transaction can delay this one.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -141,6 +142,8 @@ impl Database {
             stamp_and_convert(&real_path, account, version, stamp)?;
             if run_checkpoint(&connection) {
                 lock_file.confirm_stamp(stamp)?;
+            } else if Header::read_from(claim.get_descriptor())?.has_legacy_application_id() {
+                lock_file.clear_stamps()?;
             }
         }
         let claim = Arc::new(claim);
@@ -232,6 +235,7 @@ fn stamp_and_convert(path: &Path, account: &Arc<Account>, version: u32, stamp: i
         migration::migrate_in_place(&connect(path)?, &reader, account, version)?;
     }
     let connection = reader.lock_connection();
+    connection.pragma_update(None, "application_id", APPLICATION_ID)?;
     connection.pragma_update(None, "schema_version", stamp)?;
     Ok(connection.execute_batch("COMMIT")?)
 }
@@ -307,7 +311,7 @@ fn read_format_version(connection: &Connection) -> Result<u32> {
     ensure!(
         matches!(
             read_pragma("application_id")?,
-            APPLICATION_ID | OPEN_APPLICATION_ID
+            APPLICATION_ID | LEGACY_APPLICATION_ID
         ),
         "it is not a state file"
     );

@@ -1,6 +1,6 @@
 // Preloaded into a process, to observe and disturb its writes. Unset variables have no effect.
 //
-// CALL_LOG: a file that gets the line "NAME INODE BYTES" for each sync and positioned write.
+// CALL_LOG: a file that gets the line "NAME INODE BYTES" for each sync, truncation and positioned write.
 // TRIGGER_PATH, FILE_PATTERN, ERROR_NUMBER: once the trigger file exists, the next sync of a path
 // that contains the pattern fails with that error, and later ones succeed.
 // BLOCKED_CALL: "sync" or "read". Instead of failing, each such call creates the file BLOCKED_PATH
@@ -68,6 +68,11 @@ int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
 ssize_t pwrite64(int descriptor, const void *bytes, size_t byte_count, off64_t offset) {
     log_call("write", descriptor, byte_count);
     return syscall(SYS_pwrite64, descriptor, bytes, byte_count, offset);
+}
+
+int ftruncate64(int descriptor, off64_t length) {
+    log_call("truncate", descriptor, length);
+    return syscall(SYS_ftruncate, descriptor, length);
 }
 
 ssize_t pread64(int descriptor, void *bytes, size_t byte_count, off64_t offset) {

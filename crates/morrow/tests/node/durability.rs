@@ -43,6 +43,19 @@ fn keys_genesis_and_ceremony_files_are_durable_in_new_directories() {
 }
 
 #[test]
+fn lock_file_is_synced_before_it_is_truncated() {
+    let (shim, network) = (DiskShim::compile(), TestNetwork::initialize(&[]));
+    let command = network.create_client_command("keygen --genesis genesis.json --output bank.key");
+    let calls = shim.record_calls(command);
+    let path = network.directory.path().join("bank.key.state.lock");
+    let [write_index, truncation_index] = ["write", "truncate"].map(|name| {
+        let call = format_call(name, &path, 4);
+        calls.iter().rposition(|it| *it == call).unwrap()
+    });
+    assert!(calls[write_index..truncation_index].contains(&format_call("sync", &path, 0)));
+}
+
+#[test]
 fn failed_sync_leaves_no_partial_key_file() {
     let (shim, network) = (DiskShim::compile(), TestNetwork::reserve());
     let command = network.create_client_command("keygen --output bank.key");

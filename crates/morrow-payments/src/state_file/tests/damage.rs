@@ -158,3 +158,18 @@ async fn failure_is_remembered_after_a_later_transaction_succeeds() {
         Some(UnreadyCause::TransactionFailed)
     );
 }
+
+/// A running statement reports a read that has failed with `EIO` as `SQLITE_CORRUPT`.
+#[test]
+fn read_error_does_not_refuse_the_file_permanently() {
+    let fixture = Fixture::load(4);
+    let account = Arc::new(Account::new(&fixture.key, &fixture.network).unwrap());
+    for code in [rusqlite::ffi::SQLITE_CORRUPT, rusqlite::ffi::SQLITE_ERROR] {
+        let mut file = Database::open(&fixture.path, &account, true).unwrap();
+        let error = rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), None);
+        let result: Result<()> = file.run_transaction(|_| Err(error.into()));
+        result.unwrap_err();
+        let count = file.run_transaction(|engine| Ok(engine.get_paid_count()));
+        assert_eq!(count.unwrap(), 5);
+    }
+}

@@ -21,20 +21,31 @@ fn reader_of_a_closed_file_blocks_no_payment() {
     assert_eq!(count_rows(), Ok(1));
 }
 
+/// Returns the files that a kill of the process with `fixture` open would leave.
+fn copy_open_files(fixture: &Fixture) -> Fixture {
+    let killed = Fixture::load(4);
+    for extension in ["state", "state-wal", "state.lock"] {
+        let [from, to] = [fixture, &killed].map(|it| it.path.with_extension(extension));
+        fs::copy(from, to).unwrap();
+    }
+    killed
+}
+
+async fn pay_reference(state_file: &StateFile, reference: &'static str) {
+    let payment = state_file.execute(|engine| Ok(pay_order(engine, &create_order(reference, 1))));
+    payment.await.unwrap();
+}
+
 #[tokio::test]
 async fn log_of_a_killed_process_applies_only_to_its_own_file() {
     let fixture = Fixture::load(4);
     drop(fixture.open_state_file().unwrap());
     let backup = fs::read(&fixture.path).unwrap();
     let state_file = fixture.open_state_file().unwrap();
-    let payment = state_file.execute(|engine| Ok(pay_order(engine, &create_order("a", 1))));
-    payment.await.unwrap();
+    pay_reference(&state_file, "a").await;
     for (is_restored, expected_count) in [(false, 6), (true, 5)] {
-        let killed = Fixture::load(4);
-        for extension in ["state", "state-wal", "state.lock"] {
-            let [from, to] = [&fixture, &killed].map(|it| it.path.with_extension(extension));
-            fs::copy(from, to).unwrap();
-        }
+        let killed = copy_open_files(&fixture);
+        let log = fs::read(killed.path.with_extension("state-wal")).unwrap();
         if is_restored {
             fs::write(&killed.path, &backup).unwrap();
         }
@@ -42,7 +53,76 @@ async fn log_of_a_killed_process_applies_only_to_its_own_file() {
             killed.run_transaction(|engine| engine.get_paid_count()),
             expected_count
         );
+        let mut entries = fs::read_dir(killed.directory.path()).unwrap();
+        let is_kept = entries.any(|it| fs::read(it.unwrap().path()).unwrap() == log);
+        assert_eq!(is_kept, is_restored);
     }
+}
+
+#[tokio::test]
+async fn schema_change_by_another_program_loses_no_payment() {
+    for statement in ["CREATE TABLE replication_lock (id)", "VACUUM"] {
+        let fixture = Fixture::load(4);
+        let state_file = fixture.open_state_file().unwrap();
+        let connection = Connection::open(&fixture.path).unwrap();
+        connection.execute_batch(statement).unwrap();
+        connection.execute_batch("PRAGMA wal_checkpoint").unwrap();
+        pay_reference(&state_file, "a").await;
+        for files in [&fixture, &copy_open_files(&fixture)] {
+            assert_eq!(files.run_transaction(|engine| engine.get_paid_count()), 6);
+        }
+    }
+}
+
+/// Such a backup has the stamp that a schema change would give the original.
+#[tokio::test]
+async fn log_does_not_apply_to_a_backup_of_the_same_run() {
+    let fixture = Fixture::load(4);
+    let state_file = fixture.open_state_file().unwrap();
+    let backup_path = fixture.directory.path().join("backup");
+    let connection = Connection::open(&fixture.path).unwrap();
+    (connection.execute("VACUUM INTO ?", [backup_path.to_str()])).unwrap();
+    pay_reference(&state_file, "a").await;
+    let killed = copy_open_files(&fixture);
+    fs::copy(&backup_path, &killed.path).unwrap();
+    assert_eq!(killed.run_transaction(|engine| engine.get_paid_count()), 5);
+    fs::rename(&backup_path, &fixture.path).unwrap();
+    fixture.assert_refused("it was replaced");
+}
+
+/// Before it reads the format version, release 0.4 deletes the log of a database that has the
+/// application id `Mrrw` and a lock file that is not empty.
+#[test]
+fn open_file_never_looks_replaced_to_release_0_4() {
+    for (version, has_reader) in [(3, false), (5, false), (5, true)] {
+        let fixture = Fixture::load(version);
+        let reader = has_reader.then(|| {
+            let reader = Connection::open(&fixture.path).unwrap();
+            let statements = "PRAGMA journal_mode = WAL; BEGIN; SELECT * FROM account";
+            reader.execute_batch(statements).unwrap();
+            reader
+        });
+        let _state_file = fixture.open_state_file().unwrap();
+        let lock_bytes = fs::read(fixture.path.with_added_extension("lock")).unwrap();
+        let application_id = &fs::read(&fixture.path).unwrap()[68..72];
+        assert!(
+            application_id != b"Mrrw" || lock_bytes.is_empty(),
+            "version={version} has_reader={has_reader}"
+        );
+        drop(reader);
+    }
+}
+
+#[tokio::test]
+async fn log_of_a_killed_release_0_4_does_not_apply_to_a_converted_backup() {
+    let [fixture, backup] = [(); 2].map(|()| Fixture::load(4));
+    drop(backup.open_state_file().unwrap());
+    let state_file = fixture.open_state_file().unwrap();
+    pay_reference(&state_file, "a").await;
+    let killed = copy_open_files(&fixture);
+    fs::write(killed.path.with_added_extension("lock"), [0]).unwrap();
+    fs::copy(&backup.path, &killed.path).unwrap();
+    assert_eq!(killed.run_transaction(|engine| engine.get_paid_count()), 5);
 }
 
 #[test]
