@@ -202,7 +202,7 @@ impl BlockSource {
         height: Height,
         read: impl FnOnce(&Archive) -> Result<Option<T>, StoreError> + Send + 'static,
     ) -> Result<T, Status> {
-        if !self.reader.may_be_archived(height) {
+        if height > self.get_stored_height() || !self.reader.may_be_archived(height) {
             return Err(self.describe_missing_block(height));
         }
         let permits = [
@@ -219,6 +219,12 @@ impl BlockSource {
                 "block {height} cannot be read from the archive now"
             ))
         })
+    }
+
+    /// Returns the highest block that a client may read. An archive that another node writes can have
+    /// later ones, but this node does not know which members have left before those.
+    pub fn get_stored_height(&self) -> Height {
+        self.reader.blocks.get_height()
     }
 
     /// Returns the lowest height that the disk or the archive has.

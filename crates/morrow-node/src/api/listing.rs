@@ -7,7 +7,7 @@ use morrow_api::{FULL_MESSAGE_BYTES, MAX_LISTING_WAIT, MAX_MESSAGE_ENTRIES, prot
 use morrow_archive::Archive;
 use morrow_crypto::Digest;
 use morrow_storage::{BlockReader, ListingQuery};
-use morrow_types::Height;
+use morrow_types::{Height, LogPosition};
 use tokio::time::timeout;
 use tonic::{Request, Response, Status};
 
@@ -62,7 +62,9 @@ pub async fn list_transfers(
             ..Default::default()
         }));
     }
-    let archive_query = query.clone();
+    let mut archive_query = query.clone();
+    let log_end = LogPosition::from_height(blocks.get_stored_height().plus(1));
+    archive_query.range.end = query.range.end.min(log_end);
     let read_page = move |blocks: &BlockReader| {
         let listing = blocks.list_transfers(&query)?;
         Ok(Some((listing.page, listing.read_bytes)))

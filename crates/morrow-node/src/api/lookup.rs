@@ -172,7 +172,12 @@ impl Request {
         };
         match reader.read_archive(|archive| archive.find_transfer(&sender, &id, search_from)) {
             Some(Lookup::Pruned) => self.search_blocks(reader),
-            // The archive can be ahead of the stored blocks.
+            // The archive can be ahead of the stored blocks, and so of the removal of the client's member.
+            Some(Lookup::Found(receipt))
+                if receipt.certified.header.height > reader.blocks.get_height() =>
+            {
+                Lookup::Incomplete
+            }
             Some(Lookup::Pending) | None => Lookup::Incomplete,
             Some(lookup) => lookup,
         }

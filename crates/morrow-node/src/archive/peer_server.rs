@@ -66,7 +66,9 @@ fn read_chunks(reader: &Reader, heights: Range<u64>, position: u32) -> Vec<Block
         (stored.flatten()).or_else(|| reader.read_archive(|archive| archive.read_chunk(start))?)
     };
     let (mut chunks, mut byte_count) = (Vec::new(), 0);
+    // The archive can be ahead of the stored blocks, and so of the removal of the peer.
     while next.height.0 < heights.end
+        && next.height <= reader.blocks.get_height()
         && byte_count < MAX_CHUNK_BYTES / 2
         && let Some(chunk) = read_chunk(next)
     {

@@ -1,12 +1,15 @@
 //! Validators and observers with an archive in a directory. `.ci/check-archive` uses an S3 server.
 
+use std::fs;
+
 use morrow_api::Answer;
-use morrow_api::proto::GetReceiptRequest;
+use morrow_api::proto::{GetReceiptRequest, ListTransfersRequest};
 use morrow_client::Connector;
 use morrow_crypto::PublicKey;
-use morrow_types::TransferId;
+use morrow_types::{Height, LogPosition, Receipt, TransferId};
 use rustix::process::Signal;
 
+use crate::client_support::parse_json_lines;
 use crate::observer::OBSERVER;
 use crate::support::*;
 
@@ -138,6 +141,68 @@ async fn observer_uploads_prunes_and_repairs_its_own_archive() {
     for path in network.run_script("ls store/*/*/*.archive").lines() {
         network.read_output(&format!("archive verify {path} --genesis genesis.json"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn observer_serves_no_archived_block_above_its_stored_height() {
+    let mut network = create_archiving_network();
+    let earlier = network.submit_transfers(1, 0).await.remove(0);
+    let first_height = earlier.certified.header.height.0 + 1;
+    let log = network.read_log(0);
+    fs::create_dir_all(network.get_path(OBSERVER, "")).unwrap();
+    let line = format!(
+        "observe --genesis genesis.json {} --data-directory observer --listen {} --from-height {first_height} --archive-url {}/validator-0 --archive-signer {}",
+        network.get_node_flag(1),
+        network.get_address(OBSERVER, 1),
+        network.get_store_url(),
+        &log.split("signer=").nth(1).unwrap()[..64]
+    );
+    network.spawn(OBSERVER, network.create_client_command(&line));
+    let status_command = format!("status --json {}", network.get_node_flag(OBSERVER));
+    let read_stored_height = |network: &TestNetwork| {
+        let status = parse_json_lines(&network.run_client(&status_command).stdout);
+        status.first().and_then(|it| it["durable_height"].as_u64())
+    };
+    wait_until("the observer has a block", || {
+        read_stored_height(&network) >= Some(first_height)
+    });
+    network.stop_validator(OBSERVER, Signal::TERM);
+    network.stop_validator(1, Signal::TERM);
+    let later = network.submit_transfers(1, 0).await.remove(0);
+    network.wait_until_pruned(0, later.certified.header.height.0);
+    network.spawn(OBSERVER, network.create_client_command(&line));
+    wait_until("the observer answers", || {
+        read_stored_height(&network).is_some()
+    });
+
+    let request_receipt = async |receipt: &Receipt| {
+        let transfer = receipt.transfer.to_ref();
+        (network.request_receipt(OBSERVER, transfer.get_sender(), transfer.get_id())).await
+    };
+    let wait_for_archive = async {
+        while request_receipt(&earlier).await != Answer::Receipt(earlier.clone()) {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_archive)
+        .await
+        .unwrap();
+    assert_eq!(
+        request_receipt(&later).await,
+        Answer::Busy(morrow_api::BusyReason::Behind)
+    );
+    let url = format!("http://{}", network.get_address(OBSERVER, 1));
+    let range = LogPosition::from_height(Height(1))..LogPosition::END;
+    let request = ListTransfersRequest::new(&later.transfer.to_ref().get_sender(), range, false);
+    let mut channel = Connector::new(&url, None).unwrap().open_channel();
+    let end = channel
+        .list_transfers(request)
+        .await
+        .unwrap()
+        .into_inner()
+        .end
+        .unwrap();
+    assert!(end.height <= read_stored_height(&network).unwrap() + 1);
 }
 
 #[test]
