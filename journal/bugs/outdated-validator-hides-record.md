@@ -18,7 +18,7 @@ The member's own validator also asks its peers, at most four times a second what
 
 A validator's answer has no signature. So the command accepts a claim about peers only from the first listed node, which by convention is the bank's own.
 At first, that node only had to name the publisher's id as its own, so another bank's hostile validator at the top of a list could confirm a quorum alone. A model found that by reading.
-An answer now counts only under the id that the node list gives its address. `--node` gives no id, so its first URL is trusted.
+An answer now counts only under the id that the node list gives its address. `--node` gives no id, so [each URL counts only for itself](first-node-confirms-record-alone.md).
 
 ## Related fixes
 

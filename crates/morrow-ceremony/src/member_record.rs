@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use morrow_crypto::PublicKey;
-use morrow_node::{check_record_certificates, read_record_certificates};
-use morrow_types::{ApiEndpoint, Document, EpochMember, MemberId, MemberRecord, Topic, encode};
+use anyhow::{Context, Result, bail, ensure};
+use morrow_crypto::{Digest, PublicKey};
+use morrow_node::{
+    DocumentSet, PublishedChange, check_record_certificates, read_record_certificates,
+};
+use morrow_types::{ApiEndpoint, Document, EpochMember, MemberRecord, Topic, encode};
 
 use crate::InvalidArgument;
 use crate::reconfigure::{AdminSigner, Approver, DocumentAccess, RemoteDocuments, SigningOutcome};
@@ -14,7 +16,7 @@ use crate::reconfigure::{AdminSigner, Approver, DocumentAccess, RemoteDocuments,
 pub struct RecordRequest {
     /// `HOST:PORT`, at which other validators connect.
     pub peer_address: Option<String>,
-    /// The URL of the validator's API.
+    /// The URL of the validator's API. An empty one removes the API from the record.
     pub api_url: Option<String>,
     /// PEM files with the trust anchors of the API's certificate.
     pub ca_certificate_paths: Option<Vec<PathBuf>>,
@@ -22,6 +24,8 @@ pub struct RecordRequest {
     pub client_paths: Option<Vec<PathBuf>>,
     /// Whether the admin key of an approved change signs, instead of the current one.
     pub is_for_next_admin_key: bool,
+    /// The digest of that change, which is needed only if the signer does not determine it.
+    pub change_digest: Option<Digest>,
 }
 
 /// A current member, and the version and contents of its record.
@@ -53,56 +57,183 @@ pub fn publish_record(
     signer: &AdminSigner,
 ) -> Result<SigningOutcome> {
     let current = documents.read_documents(|set| set.get_scope().get_current().clone());
-    let member = if request.is_for_next_admin_key {
-        let change = documents.read_documents(|set| {
-            let approved = set.iter_pending_changes().filter(|it| it.is_approved());
-            approved
-                .max_by_key(|it| it.proposal.change.activation_ms)
-                .cloned()
-        });
-        admin
-            .find_member(
-                &change
-                    .context("no pending change has a quorum of approvals")?
-                    .proposal
-                    .change,
-            )?
-            .clone()
-    } else {
-        admin.find_member(&current.change)?.clone()
+    let next_key = (request.is_for_next_admin_key)
+        .then(|| select_next_key(documents, request.change_digest, admin, signer))
+        .transpose()?;
+    let member = match &next_key {
+        Some(next_key) => &next_key.member,
+        None => admin.find_member(&current.change)?,
     };
     // An outdated record would give a version that is already used, and restore revoked certificates.
     (documents.wait_for_record_quorum(member.id))
         .context("cannot read the latest record, so nothing was signed")?;
-    // Each key has its own versions, so that a thief of the previous key cannot use them up.
-    let find_current = || {
-        let (_, record) = find_record(documents, current.change.find_member(member.id)?.admin_key)?;
-        Some((0, record))
+    let (held_version, held_record) = find_record(documents, member.admin_key).unzip();
+    let start_ms = documents.read_documents(|set| set.get_scope().get_start_ms());
+    let mut record = match &next_key {
+        Some(next_key) => next_key.create_base_record(documents, request)?,
+        None => held_record.unwrap_or_default(),
     };
-    let (version, mut record) = find_record(documents, member.admin_key)
-        .or_else(find_current)
-        .unwrap_or_default();
-    request.edit_record(member.id, &mut record)?;
-    // An HSM signs between two runs, which must therefore choose the same version.
-    let version = (version.checked_add(1))
-        .context("the record has the highest possible version; replace the admin key")?;
+    request.edit_record(&mut record)?;
+    check_record_certificates(member.id, &record, &current.change)?;
+    // An HSM signs between two runs, which must therefore choose the same version. Each key has its
+    // own versions, so that a thief of the previous key cannot use them up.
+    let version = (held_version.unwrap_or(0).checked_add(1))
+        .context("the record has the highest possible version; replace the admin key")?
+        .max(start_ms);
     let document = Document::new(Topic::Record, member.admin_key, version, encode(&record));
     documents.publish_as_admin(document, signer, admin.get_store(), || {
-        (documents.wait_for_record_quorum(member.id)).context("the new record may or may not take effect; repeat this command")?;
-        anyhow::ensure!(
-            find_record(documents, member.admin_key) == Some((version, record)),
+        (documents.wait_for_record_quorum(member.id))
+            .context("the new record may or may not take effect; repeat this command")?;
+        ensure!(
+            find_record(documents, member.admin_key) == Some((version, record.clone())),
             "another record of member {} has replaced version {version}; check `morrow member list`",
             member.id
         );
-        Ok(format!(
-            "Published version {version} of the record of member {}.",
-            member.id
-        ))
+        let description = format!("Published version {version} of the record of member {}.", member.id);
+        if next_key.is_none() {
+            // The quorum confirms only the records of the changes that this copy knows.
+            documents.fetch_updates(false)?;
+            let is_first = held_version.is_none();
+            let changes = documents.read_documents(|set| list_reverting_changes(set, member, &record, is_first));
+            ensure!(
+                changes.is_empty(),
+                "version {version} of the record is in effect, but only until the handover of {}, which replaces the admin key. Publish the same record with --next-admin-key too",
+                changes.join(" or ")
+            );
+        }
+        Ok(description)
     })
 }
 
+/// Names each approved change whose handover would replace `record`, the current one of `member`.
+///
+/// Without a next record, the member's validator is not ready, unless it saw no current record either.
+fn list_reverting_changes(
+    set: &DocumentSet,
+    member: &EpochMember,
+    record: &MemberRecord,
+    is_first_record: bool,
+) -> Vec<String> {
+    let is_reverting = |change: &&PublishedChange| {
+        let next = change.proposal.change.find_member(member.id);
+        let Some(next) = next.filter(|it| it.admin_key != member.admin_key) else {
+            return false;
+        };
+        let progress = set.list_progress(change.digest).remove(&member.id);
+        match set.find_document(Topic::Record, next.admin_key) {
+            Some(document) => document.body != encode(record),
+            None => is_first_record || progress.is_some_and(|it| it.readiness.is_some()),
+        }
+    };
+    (set.iter_pending_changes().filter(|it| it.is_approved()))
+        .filter(is_reverting)
+        .map(|it| format!("change {}", it.digest))
+        .collect()
+}
+
+/// An admin key that an approved change gives to a member.
+struct NextKey {
+    /// The member after the change.
+    member: EpochMember,
+    current_admin_key: Option<PublicKey>,
+    /// From the member's card, which the next admin key has signed.
+    peer_address: String,
+}
+
+fn select_next_key(
+    documents: &RemoteDocuments,
+    change_digest: Option<Digest>,
+    admin: Approver,
+    signer: &AdminSigner,
+) -> Result<NextKey> {
+    let changes =
+        documents.read_documents(|set| Vec::from_iter(set.iter_pending_changes().cloned()));
+    let find_next_key = |change: &PublishedChange| {
+        let member = admin.find_member(&change.proposal.change).ok()?.clone();
+        let current_admin_key =
+            (change.parent.change.find_member(member.id)).map(|it| it.admin_key);
+        let (_, address) = (change.proposal.iter_addresses()).find(|(id, _)| *id == member.id)?;
+        (current_admin_key != Some(member.admin_key)).then(|| NextKey {
+            member,
+            current_admin_key,
+            peer_address: address.to_owned(),
+        })
+    };
+    let changes = (changes.iter())
+        .filter(|it| it.is_approved() && change_digest.is_none_or(|digest| digest == it.digest));
+    let mut keys = Vec::from_iter(changes.filter_map(find_next_key));
+    let can_sign = |next: &NextKey| match (signer, admin.get_store()) {
+        (AdminSigner::Key(key), _) => key.public_key() == next.member.admin_key,
+        (AdminSigner::Identity, Some(store)) => {
+            store.find_any_identity(next.member.admin_key).is_some()
+        }
+        _ => false,
+    };
+    if keys.iter().any(can_sign) {
+        keys.retain(can_sign);
+    }
+    let Some(key) = keys.pop() else {
+        bail!("no pending change with a quorum of approvals gives this member another admin key");
+    };
+    ensure!(
+        keys.iter()
+            .all(|other| other.member.admin_key == key.member.admin_key),
+        InvalidArgument(
+            "approved changes give this member different admin keys; select one with --digest"
+                .into()
+        )
+    );
+    Ok(key)
+}
+
+impl NextKey {
+    /// Returns the values that omitted flags keep. None comes from the current admin key, which a
+    /// thief may hold, so this fails if `request` would silently drop a field of the current record.
+    fn create_base_record(
+        &self,
+        documents: &RemoteDocuments,
+        request: &RecordRequest,
+    ) -> Result<MemberRecord> {
+        let held =
+            documents.read_documents(|set| set.find_next_record(self.member.admin_key).cloned());
+        if let Some(document) = held {
+            return Ok(document.decode_body()?);
+        }
+        if let Some((_, current)) =
+            (self.current_admin_key).and_then(|key| find_record(documents, key))
+        {
+            let flags = [
+                (
+                    "--address",
+                    request.peer_address.is_none() && current.peer_address != self.peer_address,
+                ),
+                (
+                    "--api-url",
+                    request.api_url.is_none() && current.api.is_some(),
+                ),
+                (
+                    "--client",
+                    request.client_paths.is_none() && !current.client_certificates.is_empty(),
+                ),
+            ];
+            let missing = Vec::from_iter(flags.iter().filter(|it| it.1).map(|it| it.0));
+            ensure!(
+                missing.is_empty(),
+                InvalidArgument(format!(
+                    "the first record of the next admin key needs {}, because it keeps no value that the current key has signed",
+                    missing.join(" and ")
+                ))
+            );
+        }
+        Ok(MemberRecord {
+            peer_address: self.peer_address.clone(),
+            ..Default::default()
+        })
+    }
+}
+
 impl RecordRequest {
-    fn edit_record(&self, member: MemberId, record: &mut MemberRecord) -> Result<()> {
+    fn edit_record(&self, record: &mut MemberRecord) -> Result<()> {
         if let Some(address) = &self.peer_address {
             record.peer_address.clone_from(address);
         }
@@ -112,7 +243,7 @@ impl RecordRequest {
                 .take()
                 .map(|api| api.ca_certificates)
                 .unwrap_or_default();
-            record.api = Some(ApiEndpoint {
+            record.api = (!url.is_empty()).then(|| ApiEndpoint {
                 url: url.trim_end_matches('/').into(),
                 ca_certificates,
             });
@@ -126,11 +257,10 @@ impl RecordRequest {
         if let Some(paths) = &self.client_paths {
             record.client_certificates = read_record_certificates(paths)?;
         }
-        anyhow::ensure!(
+        ensure!(
             !record.peer_address.is_empty(),
             InvalidArgument("the first record needs --address".into())
         );
-        record.validate()?;
-        check_record_certificates(member, record)
+        Ok(record.validate()?)
     }
 }

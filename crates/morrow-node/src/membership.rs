@@ -45,6 +45,12 @@ impl Membership {
         member.map_or(change.has_departures(), |id| change.has_departed(id))
     }
 
+    /// Returns whether a member whose id is at least `first_id` has been removed.
+    pub fn has_departure_from(&self, first_id: MemberId) -> bool {
+        let change = &self.configuration.change;
+        (first_id.0..change.next_member_id.0).any(|id| change.has_departed(MemberId(id)))
+    }
+
     /// Returns the age up to which a block or a vote is recent, if messages take `delay_estimate_ms`.
     pub fn get_max_recent_age(&self, delay_estimate_ms: u64) -> Duration {
         let parameters = self.configuration.change.parameters;

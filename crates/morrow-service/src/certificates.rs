@@ -86,11 +86,15 @@ impl Certificate {
         Self::parse(der.to_vec().into())
     }
 
-    /// Returns whether the subject has an OU attribute with the value `unit`.
-    pub fn has_organizational_unit(&self, unit: &str) -> bool {
-        let mut attributes = self.fields.subject.0.iter().flat_map(|name| name.0.iter());
-        attributes
-            .any(|it| it.oid == ORGANIZATIONAL_UNIT_NAME && it.value.value() == unit.as_bytes())
+    /// Iterates over the values of the subject's OU attributes.
+    pub fn iter_organizational_units(&self) -> impl Iterator<Item = &[u8]> {
+        let attributes = self.fields.subject.0.iter().flat_map(|name| name.0.iter());
+        (attributes.filter(|it| it.oid == ORGANIZATIONAL_UNIT_NAME)).map(|it| it.value.value())
+    }
+
+    /// Returns the subject in the notation of RFC 4514, without control characters.
+    pub fn format_subject(&self) -> String {
+        (self.fields.subject.to_string()).replace(char::is_control, " ")
     }
 
     fn is_authority(&self) -> bool {

@@ -26,7 +26,7 @@ impl OwnCard {
 
 impl KeyStore {
     /// Returns the private key of `identity`, which only a card may hold so far.
-    pub(super) fn find_any_identity(&self, identity: PublicKey) -> Option<SigningKey> {
+    pub(crate) fn find_any_identity(&self, identity: PublicKey) -> Option<SigningKey> {
         self.keys.find_identity(identity).or_else(|| {
             let files = list_card_files(&self.key_directory).ok()?;
             let mut keys = files

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use morrow_crypto::{Digest, hash_parts};
 use morrow_dkg::{ChangeCard, ChangeProposal, ProposedChange};
-use morrow_node::PublishedChange;
+use morrow_node::{PublishedChange, list_own_client_subjects};
 use morrow_types::{Document, EpochMember, MemberId, SkipStatement, Topic, encode};
 use serde_json::json;
 
@@ -21,6 +21,7 @@ use super::{
     AdminSigner, Approver, ChangeRequest, ChangeStatus, DocumentAccess, EpochSource, KeyStore,
     RemoteDocuments, RunningNetwork, SigningOutcome,
 };
+use crate::member_record::find_record;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -166,11 +167,28 @@ impl<'a> PendingChange<'a> {
         self.documents
             .publish_as_admin(document, signer, approver.get_store(), || {
                 Ok(format!(
-                    "Signed as {}.\n{}",
+                    "Signed as {}.\n{}{}",
                     format_member(member),
-                    self.describe_approvals()
+                    self.describe_approvals(),
+                    self.describe_remaining_clients(member)
                 ))
             })
+    }
+
+    /// Only its sponsor knows that a certificate without `OU=morrow-joiner-ID` is another bank's.
+    fn describe_remaining_clients(&self, member: &EpochMember) -> String {
+        let (current, next) = (&self.proposed.current.change, &self.proposed.change);
+        let has_removal = current.iter_member_ids().any(|id| next.has_departed(id));
+        let subjects = find_record(self.documents, member.admin_key)
+            .filter(|_| has_removal && !next.has_departed(member.id))
+            .map_or(Vec::new(), |(_, record)| list_own_client_subjects(&record));
+        if subjects.is_empty() {
+            return String::new();
+        }
+        format!(
+            "\nThese certificates in your member record keep their access. If a removed member holds one, run `morrow member publish --client` without it:\n  {}",
+            subjects.join("\n  ")
+        )
     }
 
     /// States the cost of activating without `skipped`. Fails if they exceed f.

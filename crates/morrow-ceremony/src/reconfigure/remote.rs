@@ -47,7 +47,12 @@ pub struct RemoteDocuments<'a> {
 impl<'a> RemoteDocuments<'a> {
     /// Fetches the current configuration, and every document but the messages of key ceremonies.
     pub fn fetch(network: &'a RunningNetwork) -> Result<Self> {
-        let current = network.fetch_configuration()?;
+        let handover = network.fetch_handover()?;
+        let current = get_configuration(&network.genesis, handover.as_deref());
+        // A generation has no handover until a quorum has started it.
+        let generation = network.genesis.get_latest_generation();
+        let start_ms = (handover.map(|it| it.certified.header.timestamp_ms))
+            .max(generation.map(|it| it.min_timestamp_ms));
         let scope = DocumentScope::new(current.clone(), |epoch| match epoch {
             _ if epoch == current.change.epoch => Some(current.clone()),
             0 => Some(get_configuration(&network.genesis, None)),
@@ -62,7 +67,7 @@ impl<'a> RemoteDocuments<'a> {
         });
         let documents = Self {
             network,
-            set: DocumentSet::new(scope).into(),
+            set: DocumentSet::new(scope.with_start_ms(start_ms.unwrap_or(0))).into(),
         };
         documents.fetch_updates(false).context(
             "cannot fetch the published documents; validators before release 0.5.0 have none, and their changes need --channel",
@@ -71,7 +76,7 @@ impl<'a> RemoteDocuments<'a> {
     }
 
     /// Asks every validator once, and then those that still have news, until none has any.
-    pub(super) fn fetch_updates(&self, includes_ceremony: bool) -> Result<()> {
+    pub(crate) fn fetch_updates(&self, includes_ceremony: bool) -> Result<()> {
         let (mut sources, start) = (
             Vec::from_iter(0..self.network.connectors.len()),
             Instant::now(),
@@ -113,8 +118,8 @@ impl<'a> RemoteDocuments<'a> {
 
     /// Fetches updates until a quorum of the validators holds the same records of `member` as this copy.
     ///
-    /// A listed validator counts only for itself. The first one also counts for its peers if it is
-    /// that of `member`, because a bank may have no access to any other.
+    /// A listed validator counts only for itself. The first one also counts for its peers if the node
+    /// list gives it the id `member`, because a bank may have no access to any other.
     pub(crate) fn wait_for_record_quorum(&self, member: MemberId) -> Result<()> {
         let current = self.read_documents(|set| set.get_scope().get_current().clone());
         let (indexes, start) = (
@@ -140,7 +145,7 @@ impl<'a> RemoteDocuments<'a> {
                 if listed_member.is_some_and(|id| u32::from(id.0) != response.validator_index) {
                     continue;
                 }
-                if index == 0 && response.validator_index == request.member {
+                if index == 0 && listed_member == Some(member) {
                     first_round = response.first_round;
                     holders.extend(response.holders);
                 } else if response.holders.contains(&response.validator_index) {
@@ -156,7 +161,7 @@ impl<'a> RemoteDocuments<'a> {
             }
             ensure!(
                 start.elapsed() < QUORUM_TIMEOUT,
-                "{count} validators confirm the record of member {member}, expected {quorum}. List that member's validator first and wait until it reaches a quorum, or list a quorum"
+                "{count} validators confirm the record of member {member}, expected {quorum}. Put that member's validator first in a node list and wait until it reaches a quorum, or name a quorum. A URL of --node counts only for itself"
             );
             std::thread::sleep(QUORUM_POLL_INTERVAL);
             self.fetch_updates(false)?;

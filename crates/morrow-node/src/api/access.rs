@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use morrow_service::certificates::CertificateReport;
+use morrow_service::certificates::{Certificate, CertificateReport};
 use morrow_types::{KeyOrigin, MemberId};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use super::backend::Health;
 use super::local_user::{check_user_lookup, get_socket_user_id};
-use super::tls::{MemberClients, TlsSettings};
+use super::tls::{MemberClients, TlsSettings, find_first_joiner_id};
 use crate::lock::Mutex;
 use crate::{ApiConfig, Setup};
 
@@ -39,6 +39,10 @@ pub enum ClientRefusal {
         "the client may belong to a departed member; name its member in api.tls.client_members of this validator, or --client-member of this observer"
     )]
     UnknownMember,
+    #[error(
+        "the certificate is for a joiner with member id {0} or above, and such a member has left"
+    )]
+    DepartedJoiner(MemberId),
 }
 
 /// Without TLS, the listener is on loopback and every connection counts as client 0.
@@ -67,6 +71,8 @@ pub struct Authenticator {
 pub struct Admission {
     pub client_index: usize,
     identity: Identity,
+    /// The lowest member id that the client can have, if its certificate is a joiner's.
+    first_joiner_id: Option<MemberId>,
     health: Arc<dyn Health>,
     policy: watch::Sender<Arc<AccessPolicy>>,
 }
@@ -202,16 +208,33 @@ impl Authenticator {
         identity: Identity,
         health: Arc<dyn Health>,
     ) -> Result<Admission> {
-        Ok(Admission {
-            client_index: self.get_policy().find_client_index(&identity, &*health)?,
+        let client_index = self.get_policy().find_client_index(&identity, &*health)?;
+        let first_joiner_id = match &identity {
+            Identity::Certificate(der) => find_first_joiner_id(&Certificate::from_der(der)?),
+            Identity::Anonymous | Identity::LocalUser(_) => None,
+        };
+        let admission = Admission {
+            client_index,
+            first_joiner_id,
             health,
             identity,
             policy: self.policy.clone(),
-        })
+        };
+        admission.check_joiner()?;
+        Ok(admission)
     }
 }
 
 impl Admission {
+    fn check_joiner(&self) -> Result<(), ClientRefusal> {
+        match self.first_joiner_id {
+            Some(id) if self.health.has_departure_from(id) => {
+                Err(ClientRefusal::DepartedJoiner(id))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if the client is no longer admitted.
     pub fn check_access(&self) -> Result<()> {
         let index = (self.policy.borrow()).find_client_index(&self.identity, &*self.health)?;
@@ -219,7 +242,7 @@ impl Admission {
             index == self.client_index,
             "the certificate has moved to another client's file"
         );
-        Ok(())
+        Ok(self.check_joiner()?)
     }
 
     /// Returns the reason once a reload has removed the client, its certificate has expired, or its
@@ -236,6 +259,7 @@ impl Admission {
             // This is polled whenever the connection is. The timer wakes an idle connection.
             let exclusion = poll_fn(|_| match member {
                 Some(member) if self.health.is_member_excluded(member) => Poll::Ready(()),
+                _ if self.check_joiner().is_err() => Poll::Ready(()),
                 _ => Poll::Pending,
             });
             tokio::select! {

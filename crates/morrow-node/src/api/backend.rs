@@ -43,6 +43,9 @@ pub trait Health: Send + Sync {
     /// Returns whether the log may have blocks from after the removal of `member`, or with `None`,
     /// of any member.
     fn is_member_excluded(&self, member: Option<MemberId>) -> bool;
+
+    /// Like [`Self::is_member_excluded`], for any member whose id is at least `first_id`.
+    fn has_departure_from(&self, first_id: MemberId) -> bool;
 }
 
 impl Health for SnapshotCell {
@@ -68,6 +71,11 @@ impl Health for SnapshotCell {
         // A bank may always read what its own validator stores.
         member != Some(snapshot.status.index)
             && (snapshot.membership.may_have_departed(member) || snapshot.status.is_epoch_outdated)
+    }
+
+    fn has_departure_from(&self, first_id: MemberId) -> bool {
+        let snapshot = self.get();
+        snapshot.membership.has_departure_from(first_id) || snapshot.status.is_epoch_outdated
     }
 }
 

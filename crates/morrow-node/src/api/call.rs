@@ -123,6 +123,10 @@ mod tests {
         fn is_member_excluded(&self, _: Option<MemberId>) -> bool {
             false
         }
+
+        fn has_departure_from(&self, _: MemberId) -> bool {
+            false
+        }
     }
 
     #[tokio::test]

@@ -49,6 +49,7 @@ use self::lookup::Lookups;
 pub use self::read_only::spawn_read_only_api;
 use self::router::Router;
 pub use self::router::{Reply, ReplySender};
+pub use self::tls::find_first_joiner_id;
 use crate::Setup;
 use crate::descriptors::get_max_client_connections;
 use crate::documents::DocumentStore;

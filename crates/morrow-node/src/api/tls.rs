@@ -24,6 +24,17 @@ use crate::lock::Mutex;
 /// The client certificates in each member's record.
 pub type MemberClients = BTreeMap<MemberId, Arc<[Certificate]>>;
 
+/// Returns ID if `certificate` has `OU=morrow-joiner-ID`, which marks one that a member sponsors for
+/// a joiner. Rival changes can give that joiner any id from ID on. A malformed ID counts as the highest.
+pub fn find_first_joiner_id(certificate: &Certificate) -> Option<MemberId> {
+    let suffixes = (certificate.iter_organizational_units())
+        .filter_map(|it| it.strip_prefix(b"morrow-joiner"));
+    let parse_id = |suffix| str::from_utf8(suffix).ok()?.strip_prefix('-')?.parse().ok();
+    suffixes
+        .map(|it| MemberId(parse_id(it).unwrap_or(u16::MAX)))
+        .min()
+}
+
 /// The contents of the files that `[api.tls]` names.
 pub struct TlsSettings {
     pub server: TlsServer,

@@ -1,6 +1,7 @@
 //! Replicates signed documents among validators: member records, and the steps of changes.
 //! The machine never sees them.
 
+mod own_record;
 mod record_poll;
 mod records;
 mod replicator;
@@ -10,8 +11,11 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::own_record::OwnRecordCopy;
 pub(crate) use self::records::RecordApplier;
-pub use self::records::{check_record_certificates, read_record_certificates};
+pub use self::records::{
+    check_record_certificates, list_own_client_subjects, read_record_certificates,
+};
 pub(crate) use self::replicator::{DocumentInbox, spawn_replicator};
 pub use self::scope::DocumentScope;
 pub use self::set::{DocumentSet, PublishedChange};

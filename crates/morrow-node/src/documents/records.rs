@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use morrow_service::certificates::{Certificate, CertificateFile};
-use morrow_types::{Document, MemberId, MemberRecord};
+use morrow_types::{Change, Document, MemberId, MemberRecord};
 
 use super::DocumentSet;
-use crate::api::Authenticator;
+use crate::api::{Authenticator, find_first_joiner_id};
 use crate::peer::PeerAddresses;
 
 struct AppliedRecord {
@@ -88,19 +88,43 @@ fn parse_client_certificate(member: MemberId, der: &[u8]) -> Result<Certificate>
         format!("morrow-member-{member}"),
     );
     ensure!(
-        certificate.has_organizational_unit(&unit),
+        certificate
+            .iter_organizational_units()
+            .any(|it| it == unit.as_bytes()),
         "a client certificate lacks OU={unit} in its subject; issue it with `-subj /OU={unit}/CN=NAME`"
     );
     Ok(certificate)
 }
 
-/// Fails if validators or clients would ignore a certificate in the record of `member`.
-pub fn check_record_certificates(member: MemberId, record: &MemberRecord) -> Result<()> {
+/// Fails if validators or clients would ignore a certificate in the record of `member`, or if a
+/// joiner's certificate would outlive its removal. `current` has the current members.
+pub fn check_record_certificates(
+    member: MemberId,
+    record: &MemberRecord,
+    current: &Change,
+) -> Result<()> {
     for der in record.api.iter().flat_map(|api| &api.ca_certificates) {
         Certificate::from_der(der).context("invalid CA certificate")?;
     }
+    for der in &record.client_certificates {
+        let certificate = parse_client_certificate(member, der)?;
+        ensure!(
+            find_first_joiner_id(&certificate).is_none_or(|id| id <= current.next_member_id),
+            "the certificate {} names another id than that of the next joiner; issue it with OU=morrow-joiner-{}",
+            certificate.format_subject(),
+            current.next_member_id
+        );
+    }
+    Ok(())
+}
+
+/// Returns the subjects of the client certificates in `record` that no removal of another member revokes.
+pub fn list_own_client_subjects(record: &MemberRecord) -> Vec<String> {
     (record.client_certificates.iter())
-        .try_for_each(|der| parse_client_certificate(member, der).map(drop))
+        .filter_map(|der| Certificate::from_der(der).ok())
+        .filter(|it| find_first_joiner_id(it).is_none())
+        .map(|it| it.format_subject())
+        .collect()
 }
 
 /// Returns the distinct certificates in the PEM files at `paths`, without the issuers in each file.

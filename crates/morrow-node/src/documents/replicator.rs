@@ -13,7 +13,7 @@ use morrow_types::{
 };
 use rand::seq::IteratorRandom;
 
-use super::{DocumentScope, DocumentSet, DocumentStore, RecordApplier};
+use super::{DocumentScope, DocumentSet, DocumentStore, OwnRecordCopy, RecordApplier};
 use crate::lock::Mutex;
 use crate::membership::Membership;
 use crate::peer::{Destination, MeshHandle};
@@ -70,6 +70,7 @@ pub fn spawn_replicator(
     supervisor: &Supervisor,
     store: Arc<DocumentStore>,
     applier: RecordApplier,
+    own_record: OwnRecordCopy,
     genesis: Arc<Configuration>,
     snapshot: SnapshotCell,
     bulk: MeshHandle,
@@ -84,10 +85,12 @@ pub fn spawn_replicator(
         insertion_times: BTreeMap::new(),
         store,
         applier,
+        own_record,
         genesis,
         snapshot,
         bulk,
     };
+    replicator.own_record.synchronize_record(&replicator.store);
     replicator.apply_updates();
     supervisor.spawn("documents", ThreadClass::Background, move || {
         for step_number in 0.. {
@@ -102,6 +105,7 @@ pub fn spawn_replicator(
 struct Replicator {
     store: Arc<DocumentStore>,
     applier: RecordApplier,
+    own_record: OwnRecordCopy,
     inbox: Arc<DocumentInbox>,
     genesis: Arc<Configuration>,
     /// The source of the store's scope.
@@ -206,6 +210,9 @@ impl Replicator {
     }
 
     fn apply_updates(&mut self) {
+        if self.store.read_set(DocumentSet::get_update_count) != self.update_count {
+            self.own_record.synchronize_record(&self.store);
+        }
         self.store.read_set(|set| {
             if set.get_update_count() != self.update_count {
                 (self.update_count, self.summary) = (set.get_update_count(), set.compute_summary());

@@ -13,6 +13,7 @@ pub struct DocumentScope {
     current: Arc<Configuration>,
     /// The last configuration of the previous group key, and the first of the current one.
     key_origin: Option<(Arc<Configuration>, Arc<Configuration>)>,
+    start_ms: u64,
 }
 
 impl DocumentScope {
@@ -27,14 +28,30 @@ impl DocumentScope {
         Self {
             current,
             key_origin,
+            start_ms: 0,
         }
     }
 
+    /// Sets the value of [`Self::get_start_ms`].
+    pub fn with_start_ms(self, start_ms: u64) -> Self {
+        Self { start_ms, ..self }
+    }
+
+    /// Returns the block time at which the current epoch began, or 0 in epoch 0.
+    ///
+    /// It rises with every epoch and generation, and is the lowest version of a new member record.
+    /// So that record replaces all that its key has signed earlier, even those that no quorum holds.
+    pub fn get_start_ms(&self) -> u64 {
+        self.start_ms
+    }
+
     pub(crate) fn from_membership(membership: &Membership, genesis: &Arc<Configuration>) -> Self {
+        let handover = membership.handovers.last();
         Self::new(membership.configuration.clone(), |epoch| {
             let later = membership.handovers.iter().map(|it| &it.configuration);
             (later.chain([genesis]).find(|it| it.change.epoch == epoch)).cloned()
         })
+        .with_start_ms(handover.map_or(0, |it| it.certified.header.timestamp_ms))
     }
 
     /// Returns the configuration of the current epoch.

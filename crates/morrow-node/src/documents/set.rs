@@ -49,6 +49,25 @@ impl PublishedChange {
     pub fn is_approved(&self) -> bool {
         self.approvals.len() >= self.parent.get_quorum()
     }
+
+    /// Returns whether `key` is neither a current admin key, nor in a change that a quorum has
+    /// approved. A proposer can invent any number of such keys.
+    fn is_unvetted_key(&self, key: PublicKey) -> bool {
+        !self.is_approved() && (self.parent.change.members.iter()).all(|it| it.admin_key != key)
+    }
+
+    fn iter_unvetted_approval_keys(&self) -> impl Iterator<Item = DocumentKey> {
+        let topic = Topic::Approval {
+            epoch: self.proposal.change.epoch,
+            change: self.digest,
+        };
+        (self.proposal.change.members.iter())
+            .filter(|it| self.is_unvetted_key(it.admin_key))
+            .map(move |it| DocumentKey {
+                topic,
+                author: it.admin_key,
+            })
+    }
 }
 
 /// Verified documents, with the highest revision of each key.
@@ -113,17 +132,32 @@ impl DocumentSet {
             _ => !self.is_permitted(key),
         };
         let keys = Vec::from_iter(self.entries.keys().filter(is_obsolete).copied());
-        for key in &keys {
-            self.entries.remove(key);
-            if let Some(group) = key.to_group() {
-                self.usage.remove(&group);
-            }
-        }
+        keys.iter().for_each(|key| self.remove_entry(key));
         keys
+    }
+
+    fn remove_entry(&mut self, key: &DocumentKey) {
+        if let Some(entry) = self.entries.remove(key)
+            && let Some(group) = key.to_group()
+            && let Some((count, bytes)) = self.usage.remove(&group)
+            && count > 1
+        {
+            let usage = (count - 1, bytes - entry.document.body.len());
+            self.usage.insert(group, usage);
+        }
     }
 
     /// Adds `document`. Returns `false` if the set has that revision or a higher one.
     pub fn insert_document(&mut self, document: &Arc<Document>) -> Result<bool, DocumentError> {
+        self.insert_and_evict(document, |_| {})
+    }
+
+    /// Like [`Self::insert_document`]. Passes the key of each document that it makes obsolete to `on_eviction`.
+    pub(super) fn insert_and_evict(
+        &mut self,
+        document: &Arc<Document>,
+        mut on_eviction: impl FnMut(&DocumentKey),
+    ) -> Result<bool, DocumentError> {
         let (key, revision) = (document.key, document.compute_revision());
         if !self.is_permitted(&key) {
             return Err(DocumentError::UnknownAuthor(key.author));
@@ -138,7 +172,18 @@ impl DocumentSet {
         document.verify(self.scope.get_current().change.network)?;
         match key.topic {
             Topic::Record => document.decode_body::<MemberRecord>()?.validate()?,
-            Topic::Proposal { epoch } => self.add_proposal(document, epoch)?,
+            Topic::Proposal { epoch } => {
+                let withdrawn = self.add_proposal(document, epoch)?;
+                for key in withdrawn
+                    .iter()
+                    .flat_map(PublishedChange::iter_unvetted_approval_keys)
+                {
+                    if self.entries.contains_key(&key) {
+                        self.remove_entry(&key);
+                        on_eviction(&key);
+                    }
+                }
+            }
             Topic::Skip { epoch, change, .. } => {
                 self.check_skip_statement(document, epoch, change)?
             }
@@ -218,7 +263,12 @@ impl DocumentSet {
         )
     }
 
-    fn add_proposal(&mut self, document: &Document, epoch: u64) -> Result<(), DocumentError> {
+    /// Returns the author's previous change, if no other member proposes it.
+    fn add_proposal(
+        &mut self,
+        document: &Document,
+        epoch: u64,
+    ) -> Result<Option<PublishedChange>, DocumentError> {
         let proposal: ChangeProposal = document.decode_body()?;
         let parent = (self.scope.find_parent(epoch).cloned())
             .filter(|_| {
@@ -230,11 +280,9 @@ impl DocumentSet {
         let digest = (proposal.verify(parent.clone()))
             .map_err(|error| DocumentError::InvalidBody(error.to_string()))?
             .compute_digest();
-        if let Some(withdrawn) = self.proposals.insert(document.key, digest)
-            && !self.proposals.values().any(|other| *other == withdrawn)
-        {
-            self.changes.remove(&withdrawn);
-        }
+        let withdrawn = (self.proposals.insert(document.key, digest))
+            .filter(|previous| self.proposals.values().all(|other| other != previous))
+            .and_then(|previous| self.changes.remove(&previous));
         let change = PublishedChange {
             digest,
             proposal: proposal.into(),
@@ -243,7 +291,7 @@ impl DocumentSet {
         };
         self.changes.insert(digest, change);
         self.update_approvals(digest);
-        Ok(())
+        Ok(withdrawn)
     }
 
     fn update_approvals(&mut self, digest: Digest) {
@@ -318,6 +366,13 @@ impl DocumentSet {
     pub fn iter_records(&self) -> impl Iterator<Item = (MemberId, &Arc<Document>)> {
         (self.scope.get_current().change.members.iter())
             .filter_map(|it| Some((it.id, self.find_document(Topic::Record, it.admin_key)?)))
+    }
+
+    /// Returns the record that `admin_key` has signed for a change of the current epoch. One from an
+    /// earlier epoch belongs to a cancelled change or to an earlier use of the key, and anyone can replay it.
+    pub fn find_next_record(&self, admin_key: PublicKey) -> Option<&Arc<Document>> {
+        (self.find_document(Topic::Record, admin_key))
+            .filter(|it| it.version >= self.scope.get_start_ms())
     }
 
     /// Computes the digest of the records of `member`, under its current and next admin keys.
@@ -418,13 +473,27 @@ impl DocumentSet {
         (!ids.is_empty()).then(|| hash_parts(&[&encode(&ids)]))
     }
 
-    /// Returns the ids with which to ask another party for the missing documents.
+    /// Returns the ids with which to ask another party for the missing documents. Above
+    /// [`MAX_QUERY_IDS`], it keeps those without which that party would withhold further ones.
     pub fn list_ids(&self) -> Vec<DocumentId> {
-        self.entries
-            .values()
-            .map(|entry| entry.id)
-            .take(MAX_QUERY_IDS)
-            .collect()
+        let mut entries = Vec::from_iter(self.entries.values());
+        if entries.len() > MAX_QUERY_IDS {
+            entries.sort_by_cached_key(|entry| match entry.document.key {
+                key if !self.is_permitted(&key) => 3,
+                key if self.is_unvetted_approval(&key) => 2,
+                DocumentKey {
+                    topic: Topic::Ceremony { .. } | Topic::Skip { .. },
+                    ..
+                } => 1,
+                _ => 0,
+            });
+        }
+        Vec::from_iter(entries.iter().take(MAX_QUERY_IDS).map(|entry| entry.id))
+    }
+
+    fn is_unvetted_approval(&self, key: &DocumentKey) -> bool {
+        matches!(key.topic, Topic::Approval { change, .. }
+            if self.changes.get(&change).is_some_and(|it| it.is_unvetted_key(key.author)))
     }
 
     /// Returns some documents that are not in `held_ids`, in an order in which they can be inserted.
@@ -472,9 +541,11 @@ impl DocumentSet {
             | Topic::Skip { change, .. } => approved.contains(&change),
             _ => true,
         });
-        let mut turn_counts = BTreeMap::<PublicKey, usize>::new();
+        let mut turn_counts = BTreeMap::<Option<PublicKey>, usize>::new();
         let mut turns = Vec::from_iter(missing.into_iter().map(|document| {
-            let turn = turn_counts.entry(document.key.author).or_default();
+            // All unvetted keys count as one author.
+            let author = (!self.is_unvetted_approval(&document.key)).then_some(document.key.author);
+            let turn = turn_counts.entry(author).or_default();
             *turn += 1;
             ((*turn, rand::random::<u32>()), document)
         }));

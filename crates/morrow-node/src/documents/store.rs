@@ -71,7 +71,7 @@ impl DocumentStore {
     /// Adds a document of which this may be the only copy, and syncs it.
     pub fn publish_document(&self, document: &Arc<Document>) -> Result<()> {
         let (mut set, DocumentKey { topic, author }) = (self.set.lock(), document.key);
-        set.insert_document(document)?;
+        self.insert_document(&mut set, document)?;
         match set.find_document(topic, author) {
             Some(held) if held.compute_revision() == document.compute_revision() => {
                 // Without these copies, a start after a power cut would delete the document.
@@ -92,13 +92,21 @@ impl DocumentStore {
     /// Adds a peer's document, and returns whether it is new.
     pub fn add_copy(&self, document: &Arc<Document>) -> Result<bool, DocumentError> {
         let mut set = self.set.lock();
-        let is_new = set.insert_document(document)?;
+        let is_new = self.insert_document(&mut set, document)?;
         // Without the records, a validator may be unable to reach the peers that have them.
         if is_new && let Err(error) = self.write_file(document, document.key.topic == Topic::Record)
         {
             tracing::warn!("{error:#}");
         }
         Ok(is_new)
+    }
+
+    fn insert_document(
+        &self,
+        set: &mut DocumentSet,
+        document: &Arc<Document>,
+    ) -> Result<bool, DocumentError> {
+        set.insert_and_evict(document, |key| delete_file(&self.get_path(key)))
     }
 
     fn get_path(&self, key: &DocumentKey) -> PathBuf {
@@ -111,19 +119,24 @@ impl DocumentStore {
             if !self.directory.exists() {
                 create_directory(&self.directory, 0o700)?;
             }
-            let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            file.write_all(&encode(document))?;
-            if must_sync {
-                file.as_file().sync_all()?;
-            }
-            file.persist(&path)?;
-            if must_sync {
-                File::open(&self.directory)?.sync_all()?;
-            }
-            anyhow::Ok(())
+            replace_file(&path, &encode(document), must_sync)
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+pub(super) fn replace_file(path: &Path, contents: &[u8], must_sync: bool) -> Result<()> {
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+    file.write_all(contents)?;
+    if must_sync {
+        file.as_file().sync_all()?;
+    }
+    file.persist(path)?;
+    if must_sync {
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(())
 }
 
 fn delete_file(path: &Path) {

@@ -1,13 +1,14 @@
 use std::sync::Arc;
 
 use morrow_crypto::{Digest, SigningKey, hash_parts};
-use morrow_dkg::{ChangeProposal, MemberProgress, SignedReadiness};
+use morrow_dkg::{Card, ChangeCard, ChangeProposal, MemberProgress, SignedReadiness};
+use morrow_keys::CardSecret;
 use morrow_types::{
-    Configuration, Document, DocumentError, Genesis, MemberId, MemberRecord, Parameters,
+    Configuration, Document, DocumentError, Genesis, KeyRecord, MemberId, MemberRecord, Parameters,
     SkipStatement, Topic, encode,
 };
 
-use super::{DocumentScope, DocumentSet};
+use super::{DocumentScope, DocumentSet, DocumentStore, OwnRecordCopy};
 
 struct Fixture {
     current: Arc<Configuration>,
@@ -64,6 +65,34 @@ impl Fixture {
             0,
             body,
         )
+    }
+
+    /// Returns a proposal that gives every member the identity and admin key at its index in `keys`.
+    fn create_proposal_with_keys(&self, keys: &[SigningKey]) -> ChangeProposal {
+        let (mut change, mut cards) = (self.current.create_change(), Vec::new());
+        for (member, key) in change.members.iter_mut().zip(keys) {
+            (member.identity, member.admin_key) = (key.public_key(), key.public_key());
+            let [secret, next] = [(); 2].map(|()| CardSecret::generate(key.clone()).decryption);
+            let keys = Card::create_with_identity(&secret, key, &member.name, "a:1").unwrap();
+            let next_key = next.derive_encryption_key();
+            let mut card = ChangeCard::new(
+                &self.current,
+                Some(member.id),
+                member.admin_key,
+                keys,
+                next_key,
+            );
+            card.admin_signature = key.sign(&card.get_signed_bytes());
+            card.sign_with_identity(key);
+            cards.push(card);
+        }
+        change.set_data_budget(change.get_data_budget());
+        change.key = Some(KeyRecord {
+            first_epoch: 1,
+            quorum: 3,
+            cards: Vec::from_iter(cards.iter().map(|it| it.to_member_cards().unwrap())),
+        });
+        ChangeProposal { change, cards }
     }
 
     /// Returns a set with a proposal and `approval_count` approvals, and the digest of its change.
@@ -220,5 +249,77 @@ fn approval_and_skip_statement_are_accepted_after_their_prerequisites_alone() {
         {
             assert_eq!(restored.insert_document(document), Ok(true));
         }
+    }
+}
+
+#[test]
+fn withdrawn_proposal_leaves_only_the_approvals_of_current_keys() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let store = DocumentStore::open(directory.path(), fixture.create_set().get_scope().clone());
+    for version in 1..=5 {
+        let keys = Vec::from_iter((0..4).map(|_| SigningKey::from_seed(rand::random())));
+        let proposal = fixture.create_proposal_with_keys(&keys);
+        let change = proposal
+            .verify(fixture.current.clone())
+            .unwrap()
+            .compute_digest();
+        let topic = Topic::Proposal { epoch: 1 };
+        let document = fixture.sign_document(3, topic, version, encode(&proposal));
+        store.publish_document(&document).unwrap();
+        let (network, topic) = (
+            proposal.change.network,
+            Topic::Approval { epoch: 1, change },
+        );
+        for key in keys.iter().chain([&fixture.keys[0]]) {
+            let approval = Document::sign(network, topic, key, 0, Vec::new());
+            assert_eq!(store.add_copy(&approval.into()), Ok(true));
+        }
+    }
+    // One proposal, the approvals of its four keys, and five of member 0.
+    let file_count = directory
+        .path()
+        .join("documents")
+        .read_dir()
+        .unwrap()
+        .count();
+    assert_eq!(
+        (store.read_set(DocumentSet::list_ids).len(), file_count),
+        (10, 10)
+    );
+}
+
+#[test]
+fn record_from_before_the_current_epoch_is_no_next_record() {
+    let fixture = Fixture::new();
+    let mut set = DocumentSet::new(
+        fixture
+            .create_set()
+            .get_scope()
+            .clone()
+            .with_start_ms(1_000),
+    );
+    for (version, expected) in [(999, false), (1_000, true)] {
+        let record = fixture.sign_record(version, "a:1");
+        set.insert_document(&record).unwrap();
+        assert_eq!(set.find_next_record(record.key.author).is_some(), expected);
+    }
+}
+
+#[test]
+fn key_directory_keeps_the_latest_own_record_for_a_restored_data_directory() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let key_file = directory.path().join("validator.key");
+    for (held_version, expected_version) in [(2, 2), (1, 2), (3, 3), (2, 3)] {
+        let data_directory = tempfile::tempdir().unwrap();
+        let store = DocumentStore::open(
+            data_directory.path(),
+            fixture.create_set().get_scope().clone(),
+        );
+        store
+            .add_copy(&fixture.sign_record(held_version, "a:1"))
+            .unwrap();
+        OwnRecordCopy::open(&key_file, MemberId(3)).synchronize_record(&store);
+        let version = store.read_set(|set| set.iter_records().next().unwrap().1.version);
+        assert_eq!(version, expected_version);
     }
 }

@@ -97,4 +97,9 @@ impl Health for ReplicaState {
         let membership = self.membership.lock();
         membership.may_have_departed(member) || membership.is_outdated_by(self.restored_view)
     }
+
+    fn has_departure_from(&self, first_id: MemberId) -> bool {
+        let membership = self.membership.lock();
+        membership.has_departure_from(first_id) || membership.is_outdated_by(self.restored_view)
+    }
 }

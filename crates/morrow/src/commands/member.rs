@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use morrow_ceremony::member_record::{RecordRequest, list_members, publish_record};
 use morrow_ceremony::reconfigure::RemoteDocuments;
+use morrow_crypto::Digest;
 use serde_json::json;
 
 use super::reconfigure::{MemberArguments, SignerArguments, open_network};
@@ -28,14 +29,14 @@ enum Command {
 /// Sign this member's record with its admin key, and give it to every validator
 ///
 /// An omitted flag keeps its published value. It succeeds once a quorum of the validators holds the
-/// record, so list either your own validator first, or a quorum. With --node, the first URL must be
-/// that of your own validator, because its word about the others is trusted.
+/// record, so put your own validator first in the node list, or name a quorum. A URL of --node has
+/// no member id, and counts only for itself.
 #[derive(clap::Args)]
 struct PublishArguments {
     /// Where other validators connect
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
-    /// Where clients connect, such as https://validator.example:7001
+    /// Where clients connect, such as https://validator.example:7001. An empty value removes it
     #[arg(long, value_name = "URL")]
     api_url: Option<String>,
     /// The authorities that may have issued the API's certificate, or that certificate if it is self-signed (PEM)
@@ -44,9 +45,12 @@ struct PublishArguments {
     /// All client certificates of this bank (PEM). Each needs OU=morrow-member-ID in its subject
     #[arg(long, value_name = "FILE", num_args = 0..)]
     client: Option<Vec<PathBuf>>,
-    /// Sign with the admin key that an approved change gives this member
+    /// Sign with the admin key that an approved change gives this member. Its first record keeps no value of the current one
     #[arg(long)]
     next_admin_key: bool,
+    /// That change, if several give this member different admin keys
+    #[arg(long, requires = "next_admin_key")]
+    digest: Option<Digest>,
     #[command(flatten)]
     member: MemberArguments,
     #[command(flatten)]
@@ -80,6 +84,7 @@ fn run_publish(arguments: PublishArguments) -> Result<()> {
         ca_certificate_paths: arguments.ca_certificate,
         client_paths: arguments.client,
         is_for_next_admin_key: arguments.next_admin_key,
+        change_digest: arguments.digest,
     };
     let (network, signer) = (
         open_network(&arguments.connection)?,

@@ -235,16 +235,15 @@ impl Attempt {
         {
             return Ok(());
         }
-        let has_record = |member: &EpochMember| find_record(documents, member.admin_key).is_some();
+        let current_key = (self.proposed.current.change.find_member(self.member.id))
+            .map(|it| it.admin_key)
+            .filter(|key| *key != self.member.admin_key);
         ensure!(
-            has_record(&self.member)
-                || !self
-                    .proposed
-                    .current
-                    .change
-                    .find_member(self.member.id)
-                    .is_some_and(has_record),
-            "the next admin key has signed no member record; run `morrow member publish --next-admin-key`"
+            documents.read_documents(|set| {
+                set.find_next_record(self.member.admin_key).is_some()
+                    || current_key.is_none_or(|key| set.find_document(Topic::Record, key).is_none())
+            }),
+            "the next admin key has signed no member record in this epoch; run `morrow member publish --next-admin-key` with every field of the record"
         );
         let store = KeyStore::open(&self.config_path)?;
         ensure!(

@@ -37,6 +37,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 "The data directory keeps abandoned blocks in {name}"
             ))?;
         }
+        print_line(
+            "A restored member record can admit a revoked certificate. Once the validators run, repeat `morrow member publish` with every field",
+        )?;
     }
     print_line("The generation is installed")
 }

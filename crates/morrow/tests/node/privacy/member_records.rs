@@ -11,7 +11,16 @@ use crate::support::*;
 
 /// Writes a certificate that names `member` to `NAME.pem`, and returns its connector to validator 0.
 fn create_client(tls: &TlsNetwork, name: &str, member: usize) -> Connector {
-    let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    create_client_from(tls, name, member, CertificateParams::default())
+}
+
+fn create_client_from(
+    tls: &TlsNetwork,
+    name: &str,
+    member: usize,
+    mut parameters: CertificateParams,
+) -> Connector {
+    let key = KeyPair::generate().unwrap();
     (parameters.distinguished_name).push(
         DnType::OrganizationalUnitName,
         format!("morrow-member-{member}"),
@@ -201,4 +210,41 @@ async fn connector_trusts_only_the_authority_in_the_latest_record() {
     network.write_file("authority.pem", tls.authority.pem());
     network.read_output(&format_publish_command(0, "--ca-certificate authority.pem"));
     wait_until_admitted(&connector).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sponsored_certificate_ends_with_the_removal_of_its_joiner() {
+    let mut tls = TlsNetwork::initialize();
+    tls.network.start_validators(0..VALIDATOR_COUNT);
+    let create_sponsored_client = |name: &str, joiner_id: usize| {
+        let mut parameters = CertificateParams::default();
+        // rcgen keeps one value of each `DnType`, so this names the OU attribute by its identifier.
+        let unit = DnType::CustomDnType(vec![2, 5, 4, 11]);
+        (parameters.distinguished_name).push(unit, format!("morrow-joiner-{joiner_id}"));
+        create_client_from(&tls, name, 1, parameters)
+    };
+    let (joiner, own) = (
+        create_sponsored_client("joiner", 4),
+        create_client(&tls, "own", 1),
+    );
+    create_sponsored_client("later", 5);
+    let flags = format!(
+        "--address {} --client later.pem",
+        tls.network.get_address(1, 0)
+    );
+    let output = tls.network.run_client(&format_publish_command(1, &flags));
+    assert_failure(&output, 1, "issue it with OU=morrow-joiner-4");
+    publish_client(&tls.network, 1, "own.pem joiner");
+
+    tls.network.write_file("joiners", "127.0.0.1\n");
+    tls.network
+        .read_output("reconfigure rehearse --directory . --add 1 --hosts joiners");
+    wait_until_admitted(&joiner).await;
+    let stream = open_block_stream(&joiner).await;
+    tls.network
+        .read_output("reconfigure rehearse --directory . --remove 4");
+    wait_until_closed(stream).await;
+    let error = joiner.get_status().await.unwrap_err().to_string();
+    assert!(error.contains("such a member has left"), "{error}");
+    own.get_status().await.unwrap();
 }

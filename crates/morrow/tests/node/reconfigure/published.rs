@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{TestNetwork, wait_until};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 impl TestNetwork {
     /// Returns the digest of the change.
@@ -167,6 +167,79 @@ fn new_admin_key_must_sign_the_member_record_before_the_handover() {
 }
 
 #[test]
+fn next_record_inherits_nothing_and_never_silently_reverts_the_current_one() {
+    let network = TestNetwork::start(&[]);
+    let publish = "member publish --directory . --config validator-1/config.toml";
+    let address = network.get_address(1, 0);
+    network.read_output(&format!(
+        "{publish} --address 127.0.0.1:1 --api-url http://127.0.0.1:2"
+    ));
+    // This change keeps the admin key, and has the later activation time.
+    let scheduled = network.publish_change(
+        2,
+        "--lane-weight 2=2 --activation-time 2090-01-01T00:00:00Z",
+    );
+    network.approve_digest(0..4, &scheduled);
+    network.read_output("keygen --output admin.key");
+    let text = network.run_members(
+        1..2,
+        "card --directory . --admin-key admin.key --output 1.json",
+    );
+    let code = text.split_once("confirmation code: ").unwrap().1.trim();
+    let flags = format!("{} --confirm {code}", network.publish_change(0, "1.json"));
+    network.approve_digest(1..4, &flags);
+
+    let publish_next =
+        "member publish --directory . --member 1 --admin-key admin.key --next-admin-key";
+    assert_failure(&network.run_client(publish_next), 2, "--api-url");
+    network.read_output(&format!(
+        "{publish_next} --address 127.0.0.1:1 --api-url http://127.0.0.1:2"
+    ));
+    let edit = format!("--address {address} --api-url=");
+    assert_failure(
+        &network.run_client(&format!("{publish} {edit}")),
+        1,
+        "is in effect, but only until the handover",
+    );
+    let read_record = || network.run_json("member list --directory .")[1]["record"].take();
+    assert_eq!(read_record()["address"], address);
+    network.read_output(&format!("{publish_next} {edit}"));
+    network.read_output(publish);
+    network.approve_digest(0..1, &flags);
+    network.wait_for_durable_epoch(1);
+    let record = read_record();
+    assert_eq!(
+        [&record["address"], &record["api_url"]],
+        [&json!(address), &Value::Null]
+    );
+}
+
+#[test]
+fn record_version_exceeds_those_of_every_earlier_epoch_and_generation() {
+    let mut network = TestNetwork::start(&[]);
+    let publish_record = |network: &TestNetwork, member: usize| {
+        let address = network.get_address(member, 0);
+        network.read_output(&format!(
+            "member publish --directory . --config validator-{member}/config.toml --address {address}"
+        ));
+        network.run_json("member list --directory .")[member]["record"]["version"]
+            .as_u64()
+            .unwrap()
+    };
+    assert_eq!([(); 2].map(|()| publish_record(&network, 0)), [1, 2]);
+    network.approve_digest(0..4, &network.publish_change(0, "--lane-weight 1=2"));
+    network.wait_for_durable_epoch(1);
+    // No validator holds an earlier record of members 1 and 2, as if each had been lost.
+    let first_version = publish_record(&network, 1);
+    assert!(first_version > 2);
+    let last_version = publish_record(&network, 1);
+    assert_eq!(last_version, first_version + 1);
+    network.stop_founders(Signal::TERM);
+    network.start_new_generation();
+    assert!(publish_record(&network, 2) > last_version);
+}
+
+#[test]
 fn skipped_member_repeats_its_failed_backup_after_the_handover() {
     let network = TestNetwork::start(&[]);
     let marker = network.directory.path().join("backup/done");
@@ -257,7 +330,7 @@ fn record_published_at_an_outdated_validator_is_refused_or_takes_effect() {
         network.read_output(&format!("{publish} 127.0.0.1:{port} --directory ."));
     }
     network.terminate_validators(0..4);
-    network.run_script("rm -r validator-3/data");
+    network.run_script("rm -rf validator-3/{data,member-record}");
     network.spawn(3, network.create_validator_command(3));
     wait_until("validator 3 answers", || {
         network.get_http(3, "/metrics").is_some()
@@ -290,13 +363,15 @@ fn wiped_validator_alone_extends_the_latest_record_and_gives_it_to_a_quorum() {
         network.read_output(&format!("{publish} --directory . {flags}"));
     }
     network.stop_validator(3, Signal::KILL);
-    network.run_script("rm -r validator-3/data");
+    network.run_script("rm -rf validator-3/{data,member-record}");
     network.spawn(3, network.create_validator_command(3));
     wait_until("validator 3 answers", || {
         network.get_http(3, "/metrics").is_some()
     });
+    let nodes = json!({"format_version": 1, "nodes": [{"index": 3, "url": api_url}]});
+    network.write_file("own-node.json", nodes.to_string());
     network.read_output(&format!(
-        "{publish} --address 127.0.0.1:1 --genesis genesis.json --node {api_url}"
+        "{publish} --address 127.0.0.1:1 --genesis genesis.json --nodes own-node.json"
     ));
 
     network.stop_validator(3, Signal::KILL);
@@ -345,4 +420,14 @@ fn node_that_is_listed_as_another_member_cannot_confirm_a_record() {
         !output.status.success() && error.contains("0 validators confirm"),
         "{output:?}"
     );
+}
+
+#[test]
+fn node_without_a_listed_id_confirms_a_record_only_for_itself() {
+    let network = TestNetwork::start(&[]);
+    let output = network.run_client(&format!(
+        "member publish --member 3 --write-message message.bin --genesis genesis.json {} --address 127.0.0.1:1",
+        network.get_node_flag(3)
+    ));
+    assert_failure(&output, 1, "1 validators confirm");
 }
