@@ -4,7 +4,7 @@ use morrow_crypto::{Digest, SigningKey, hash_parts};
 use morrow_dkg::{Card, ChangeCard, ChangeProposal, MemberProgress, SignedReadiness};
 use morrow_keys::CardSecret;
 use morrow_types::{
-    Configuration, Document, DocumentError, Genesis, KeyRecord, MemberId, MemberRecord, Parameters,
+    Configuration, Document, DocumentError, Genesis, MemberId, MemberRecord, Parameters,
     SkipStatement, Topic, encode,
 };
 
@@ -86,12 +86,9 @@ impl Fixture {
             card.sign_with_identity(key);
             cards.push(card);
         }
-        change.set_data_budget(change.get_data_budget());
-        change.key = Some(KeyRecord {
-            first_epoch: 1,
-            quorum: 3,
-            cards: Vec::from_iter(cards.iter().map(|it| it.to_member_cards().unwrap())),
-        });
+        change.set_fresh_key(Vec::from_iter(
+            cards.iter().map(|it| it.to_member_cards().unwrap()),
+        ));
         ChangeProposal { change, cards }
     }
 
