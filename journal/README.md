@@ -87,6 +87,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Files outside the data directory](file-durability.md)
 - [The observer and indexed archives](observer.md)
 - [One sync before a vote leaves](one-sync-per-vote.md)
+- [A vote leaves only after its serial is recorded elsewhere](vote-serial.md)
 - [Listing one sender's transfers](sender-index.md)
 - [Block layout, lookups and retention](storage-block-layout.md)
 - [Flat memory and descriptors over a long run](storage-steady-state.md)

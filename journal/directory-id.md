@@ -1,5 +1,7 @@
 # The key directory records the data directory's id
 
+The [vote serial](vote-serial.md) has since closed the 5 s between renewals, and a validator no longer votes with a read-only id directory.
+
 ## Problem
 
 A validator started before its data volume was mounted, recovered into an empty directory, and voted. When the volume returned during a restart of all validators, it resumed from the outdated vote log

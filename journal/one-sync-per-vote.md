@@ -1,5 +1,7 @@
 # One sync before a vote leaves
 
+The [vote serial](vote-serial.md) has since brought a second sync back, and closed what remained here.
+
 ## Problem
 
 The vote log's watermark tells damage from a torn tail, and becomes durable one sync after the records that it covers. Release 0.4.0 closed that gap with a second sync before

@@ -67,7 +67,7 @@ than 4 segments old is copied forward. I assumed that this delays deletion by 4 
 a test that expected a deletion showed: the copy happens after the start record is written, and must,
 because a crash can come between them.
 
-## Format version 5
+## Format version 6
 
 Values are Borsh, and checksums are CRC-32. A checksum covers an 8-byte address and then the bytes it
 protects. `crates/morrow-storage/tests/fixtures` holds an example of each file in each version.
@@ -93,7 +93,7 @@ or of transfers inside one.
 
 | Kind | Payload |
 |---|---|
-| 1 | A vote log record |
+| 1 | A vote log record, or since version 6 the tag 253 and a [vote serial](vote-serial.md) (8) |
 | 2 | Evidence |
 | 3 | Manifest: replay segment and offset, first segment and index file, first retained height, stored height ranges, unordered batches with their locations. If there are history segments, then the highest block of each, the replay segment and offset of the open one, and the synced length of each and of the segment before it. If damaged heights await their repair, those three values and then these ranges. If a start has dropped unreadable blocks or a block has been taken back, those four values, the dropped ranges, and by segment the highest such block. |
 | 4 | Segment start: highest block so far, oldest segment with an unordered batch, first retained height |

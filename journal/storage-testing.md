@@ -110,7 +110,7 @@ begin.
   name, synced and renamed. Their directory is then synced, and so is the parent of each new directory.
 - Storage assumes that the disk honors flushes, and that a torn write leaves each byte old or new.
 
-A vote leaves after one sync. The [watermark](storage-block-layout.md#format-version-5) that covers it becomes durable only with the next, so after a power cut, damage to that vote would look like a torn tail.
+A vote leaves after one sync. The [watermark](storage-block-layout.md#format-version-6) that covers it becomes durable only with the next, so after a power cut, damage to that vote would look like a torn tail.
 `votes.log` therefore holds the log twice, and a start takes the longer copy. Only separate faults in both copies of that very vote, together with the power cut, could hide it.
 
 A new installation must set `retention_hours`. With `inf` nothing is deleted, so the disk fills at the network's rate, which hostile members can raise to the data budget. With a period, the validator prunes blocks that are that much

@@ -1,7 +1,7 @@
 //! Creates files durably and without overwriting, and keeps secret files private to their owner.
 
 use std::fs::{File, Permissions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -39,6 +39,25 @@ pub fn create_file_atomically<T>(
         anyhow::Ok(value)
     };
     create().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Makes the file or directory at `path` durable, with the entries that lead to it.
+pub fn sync_path(path: &Path) -> Result<()> {
+    let context = || format!("cannot sync {}", path.display());
+    for ancestor in path.canonicalize().with_context(context)?.ancestors() {
+        match File::open(ancestor).and_then(|file| file.sync_all()) {
+            // A directory may be only searchable, and a read-only file system may have no sync.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::PermissionDenied
+                        | ErrorKind::InvalidInput
+                        | ErrorKind::ReadOnlyFilesystem
+                ) => {}
+            result => result.with_context(context)?,
+        }
+    }
+    Ok(())
 }
 
 fn create_file(path: &Path, contents: &[u8], mode: u32) -> Result<()> {

@@ -9,6 +9,7 @@
 //! group-keys-NETWORK.json          the public group keys that the member has verified
 //! member-record                    a copy of the member's public record
 //! retained-identity.key            the identity key, while the member lacks its current share
+//! directory-id-*, vote-serial-*    public records of the votes, unless `id_directory` is set
 //! ```
 
 use std::fs;
@@ -17,7 +18,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
-use crate::SealingConfig;
+use crate::cards::get_card_directory;
+use crate::shares::list_share_directories;
+use crate::{SealingConfig, sync_path};
 
 /// The settings that locate and unseal a member's secrets.
 #[derive(Clone)]
@@ -41,6 +44,20 @@ impl KeyDirectory {
     pub fn get_path(&self) -> Result<PathBuf> {
         Ok(std::path::absolute(&self.key_file)?.with_file_name(""))
     }
+}
+
+/// Makes every key file durable, and the files that describe a share.
+pub fn sync_key_files(key_directory: &KeyDirectory) -> Result<()> {
+    let mut paths = list_directory(&key_directory.get_path()?)?;
+    paths.retain(|path| path.extension() == Some("key".as_ref()));
+    paths.push(key_directory.key_file.clone());
+    let mut directories = list_share_directories(key_directory)?;
+    directories.push(get_card_directory(key_directory));
+    for directory in directories {
+        paths.extend(list_directory(&directory)?);
+    }
+    paths.retain(|path| path.is_file());
+    process_all(&paths, |path| sync_path(path))
 }
 
 /// Returns the paths in `directory`, which need not exist.

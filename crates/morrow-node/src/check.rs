@@ -5,6 +5,7 @@ use morrow_types::KeyOrigin;
 
 use crate::api::Authenticator;
 use crate::descriptors::{check_client_count, reserve_descriptors};
+use crate::storage::check_id_directory;
 use crate::timeline::check_timeline_file;
 use crate::{Config, RemoteStore, Setup};
 
@@ -21,6 +22,7 @@ pub(crate) fn check_voting_setup(setup: &Setup) -> Result<()> {
     reserve_descriptors(setup.keyring.roster.count_validators())?;
     check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
     setup.keyring.check_files()?;
+    check_id_directory(&setup.config)?;
     check_listeners(&setup.config)?;
     check_retention_choice(setup)?;
     if let Some(archive) = &setup.config.archive {

@@ -26,6 +26,10 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The vote log and the blocks.
     pub data_directory: PathBuf,
+    /// Records the data directory's id and the serial of the last vote. It must exist, be writable and
+    /// persist, and no restore of the data may include it. The default is the directory of `key_file`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id_directory: Option<PathBuf>,
     /// Holds `protocol-N/morrow` for each later protocol. The default is `/usr/local/lib/morrow`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub releases_directory: Option<PathBuf>,
@@ -304,6 +308,7 @@ impl Config {
         ];
         paths.extend(&mut self.timeline_file);
         paths.extend(&mut self.releases_directory);
+        paths.extend(&mut self.id_directory);
         if let Some(tls) = &mut self.api.tls {
             paths.extend([&mut tls.certificate, &mut tls.private_key]);
             paths.extend(&mut tls.clients);

@@ -13,7 +13,7 @@ use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
 use crate::{Disk, DiskFile, DiskSpace, StorageError};
 
 /// The version of the files that this build writes in a data directory. It reads all earlier ones.
-pub const STORAGE_FORMAT_VERSION: u32 = 5;
+pub const STORAGE_FORMAT_VERSION: u32 = 6;
 
 const MAGIC: [u8; 8] = *b"MORROWDB";
 pub(crate) const FILE_HEADER_BYTES: usize = 46 + CHECKSUM_BYTES;
@@ -75,6 +75,17 @@ impl Directory {
     pub fn create_file(&self, name: &str) -> Result<File> {
         let handle = add_context(self.disk.create_file(name), "create", name)?;
         Ok(File::new(name, handle))
+    }
+
+    /// Atomically and durably replaces the file `name`. A hard link keeps the earlier contents.
+    pub fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let temporary_name = format!("{name}.tmp");
+        self.remove_file(&temporary_name)?;
+        let mut file = self.create_file(&temporary_name)?;
+        file.write_at(0, bytes)?;
+        file.sync()?;
+        self.rename_file(&mut file, name)?;
+        self.sync()
     }
 
     pub fn rename_file(&self, file: &mut File, name: &str) -> Result<()> {

@@ -3,6 +3,8 @@
 //! The data directory and the key directory each hold an id, which is renewed in that order. A crash
 //! can therefore leave only the key directory behind, and so can the restore of a key backup. A data
 //! directory that is behind has been replaced, or has returned from elsewhere.
+//!
+//! Here "key directory" means the *id directory*, which is the key directory unless another is set.
 
 use std::sync::Arc;
 
@@ -12,8 +14,8 @@ use morrow_types::{Network, ValidatorIndex, encode};
 use crate::directory::Directory;
 use crate::error::{Result, ignore_damage};
 use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
-use crate::vote_log::VOTE_LOG_NAME;
-use crate::{Disk, VoteLog};
+use crate::vote_log::{VOTE_LOG_NAME, read_log_serial, read_vote_log};
+use crate::{Disk, VoteLog, VoteSerial};
 
 const FILE_NAME: &str = "directory-id";
 const FILE_BYTES: usize = 24 + CHECKSUM_BYTES;
@@ -42,22 +44,25 @@ impl IdFile {
             .and_then(|()| DirectoryId::try_from_slice(strip_checksum(0, &bytes)?).ok()))
     }
 
-    /// Replaces the file instead of overwriting it, so that a hard link keeps the earlier id.
     fn write_id(&self, id: DirectoryId) -> Result<()> {
-        let temporary_name = format!("{}.tmp", self.name);
-        self.directory.remove_file(&temporary_name)?;
-        let mut file = self.directory.create_file(&temporary_name)?;
-        file.write_at(0, &add_checksum(0, encode(&id)))?;
-        file.sync()?;
-        self.directory.rename_file(&mut file, &self.name)?;
-        self.directory.sync()
+        (self.directory).replace_file(&self.name, &add_checksum(0, encode(&id)))
     }
 }
 
-/// The two copies of one validator's directory id.
+/// Returns the name of a file in an id directory, which other validators may share.
+pub(crate) fn format_member_file_name(
+    prefix: &str,
+    network: &Network,
+    validator: ValidatorIndex,
+) -> String {
+    format!("{prefix}-{:.16}-{validator}", network.id.to_string())
+}
+
+/// The two copies of one validator's directory id, and its vote serial.
 pub struct DirectoryIds {
     data: IdFile,
     keys: IdFile,
+    vote_serial: VoteSerial,
 }
 
 impl DirectoryIds {
@@ -74,14 +79,43 @@ impl DirectoryIds {
         };
         Self {
             data: create_file(data_disk, FILE_NAME.to_owned()),
+            vote_serial: VoteSerial::new(key_disk.clone(), network, validator),
             keys: create_file(
                 key_disk,
-                format!("{FILE_NAME}-{:.16}-{validator}", network.id.to_string()),
+                format_member_file_name(FILE_NAME, network, validator),
             ),
         }
     }
 
-    /// Marks the vote log as lost unless the ids show it to be current. Returns whether it did.
+    /// Copies the id and the vote serial from the id directory of `previous`, where they are later.
+    /// A new id directory would otherwise accept any data directory.
+    pub fn inherit_ids(&self, previous: &Self) -> Result<()> {
+        let Some((id, serial)) = self.read_recorded_ids()? else {
+            return Ok(());
+        };
+        match previous.read_recorded_ids()? {
+            Some((previous_id, previous_serial)) => {
+                if previous_id.serial > id.serial {
+                    self.keys.write_id(previous_id)?;
+                }
+                if previous_serial > serial {
+                    self.vote_serial.record_serial(previous_serial)?;
+                }
+                Ok(())
+            }
+            None if id == DirectoryId::default() => {
+                VoteLog::write_lost_marker(&self.data.directory)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the id directory's id and [`VoteSerial::read_min_serial`], unless either is damaged.
+    fn read_recorded_ids(&self) -> Result<Option<(DirectoryId, u64)>> {
+        Ok((self.keys.read_id()?).zip(self.vote_serial.read_min_serial()?))
+    }
+
+    /// Marks the vote log as lost unless the ids and the vote serial show it to be current. Returns whether it did.
     /// Call it before [`crate::open`].
     pub fn void_outdated_votes(&self) -> Result<bool> {
         let directory = &self.data.directory;
@@ -90,12 +124,43 @@ impl DirectoryIds {
         };
         // A directory of another owner or version must stay unchanged.
         directory.check_header(&vote_log)?;
-        let ids = self.data.read_id()?.zip(self.keys.read_id()?);
-        let is_current = ids.is_some_and(|(data, keys)| data == keys || data.serial > keys.serial);
+        let log_serial = read_log_serial(directory)?;
+        let ids = self.data.read_id()?.zip(self.read_recorded_ids()?);
+        let is_current = ids.is_some_and(|(data, (keys, min_serial))| {
+            (data == keys || data.serial > keys.serial) && log_serial >= min_serial
+        });
         if !is_current {
             VoteLog::write_lost_marker(directory)?;
         }
         Ok(!is_current)
+    }
+
+    /// Brings the serials of `log` and of the id directory to one value, and returns it. Call it after
+    /// [`Self::void_outdated_votes`] and [`crate::open`], and before any vote is repeated.
+    ///
+    /// A log that is behind has been voided, and must not be voided again after its recovery. One that
+    /// is ahead can have a vote whose serial a crash has kept from the id directory.
+    pub fn align_serials(&self, log: &mut VoteLog) -> Result<u64> {
+        let log_serial = read_log_serial(&self.data.directory)?;
+        let min_serial = self.vote_serial.read_min_serial()?;
+        let serial = log_serial.max(min_serial.unwrap_or(0));
+        if log_serial < serial {
+            log.append_serial(serial)?;
+            log.sync()?;
+        } else if min_serial != Some(serial) {
+            self.vote_serial.record_serial(serial)?;
+        }
+        Ok(serial)
+    }
+
+    /// Makes every other copy of the vote log outdated. The log must not be open.
+    pub fn renew_serial(&self, unix_ms: u64) -> Result<()> {
+        let directory = &self.data.directory;
+        let mut log = VoteLog::create(directory.clone(), read_vote_log(directory)?, 0)?;
+        let serial = VoteSerial::get_next(self.align_serials(&mut log)?, unix_ms);
+        log.append_serial(serial)?;
+        log.sync()?;
+        self.vote_serial.record_serial(serial)
     }
 
     /// Makes every other copy of the data directory outdated. `nonce` must be random. Call it after

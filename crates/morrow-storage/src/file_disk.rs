@@ -33,6 +33,8 @@ enum Access {
     ReadOnly,
     /// Files can be created, replaced and removed, but existing ones are only read.
     Shared,
+    /// Existing files can be written too.
+    Update,
     Exclusive,
 }
 
@@ -67,6 +69,14 @@ impl FileDisk {
     pub fn open_shared(path: impl AsRef<Path>) -> Result<Self> {
         Ok(Self {
             access: Access::Shared,
+            ..Self::open_read_only(path)?
+        })
+    }
+
+    /// Like [`Self::open_shared`], and opens existing files for writing.
+    pub fn open_for_update(path: impl AsRef<Path>) -> Result<Self> {
+        Ok(Self {
+            access: Access::Update,
             ..Self::open_read_only(path)?
         })
     }
@@ -110,10 +120,9 @@ pub fn create_directory(path: &Path, mode: u32) -> Result<()> {
 
 impl Disk for FileDisk {
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
-        let flags = if self.access == Access::Exclusive {
-            OFlags::RDWR
-        } else {
-            OFlags::RDONLY
+        let flags = match self.access {
+            Access::ReadOnly | Access::Shared => OFlags::RDONLY,
+            Access::Update | Access::Exclusive => OFlags::RDWR,
         };
         ignore_missing(open_at(&self.directory, name, flags))
     }

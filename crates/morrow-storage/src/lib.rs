@@ -43,6 +43,7 @@ mod store;
 mod timestamps;
 mod unread_frames;
 mod vote_log;
+mod vote_serial;
 
 pub use abandonment::{AbandonedBlocks, UnopenedDirectory};
 pub use archive::{
@@ -70,3 +71,4 @@ pub use sender_index::{
     FetchedRun, Listing, ListingQuery, SenderIndexCopy, SenderIndexer, SenderScrubCursor,
 };
 pub use vote_log::VoteLog;
+pub use vote_serial::VoteSerial;

@@ -1,8 +1,8 @@
 //! The log of votes, proposals and certificates: one preallocated file, rewritten when it is full.
 //!
-//! A vote leaves after one sync. The watermark that covers it becomes durable only with the next, so
-//! after a power cut, damage to the vote would look like a torn tail. The file therefore holds the
-//! log twice, and a start takes the longer copy. See `journal/one-sync-per-vote.md`.
+//! The watermark that covers a vote becomes durable only with the next sync, so after a power cut,
+//! damage to the vote looks like a torn tail. The file therefore holds the log twice, and a start takes
+//! the longer copy. If both lack the vote, the [`crate::VoteSerial`] shows that.
 
 use std::io::{self, Read};
 
@@ -25,9 +25,12 @@ const LOST_MARKER_NAME: &str = "votes.lost";
 const CREATION_TIME_TAG: u8 = u8::MAX;
 /// Releases up to 0.4.0 ended the log with this frame at a clean stop.
 const CLEAN_STOP_TAG: u8 = u8::MAX - 1;
-/// The space that the file header and the creation time can take.
+/// Starts a frame with the vote serial of all earlier frames.
+const SERIAL_TAG: u8 = u8::MAX - 2;
+const SERIAL_FRAME_BYTES: usize = FRAME_HEADER_BYTES + 1 + size_of::<u64>();
+/// The space that the file header, the creation time and a serial can take.
 const OVERHEAD_BYTES: usize =
-    FIRST_FRAME_OFFSET as usize + FRAME_HEADER_BYTES + 1 + size_of::<u128>();
+    FIRST_FRAME_OFFSET as usize + FRAME_HEADER_BYTES + 1 + size_of::<u128>() + SERIAL_FRAME_BYTES;
 /// A file of an earlier format version holds the log once.
 const FIRST_MIRRORED_VERSION: u32 = 5;
 
@@ -35,6 +38,7 @@ enum Entry {
     Record(LogRecord),
     CreationTimeNs(u128),
     CleanStop,
+    Serial(u64),
 }
 
 impl BorshDeserialize for Entry {
@@ -42,6 +46,7 @@ impl BorshDeserialize for Entry {
         match u8::deserialize_reader(reader)? {
             CREATION_TIME_TAG => u128::deserialize_reader(reader).map(Self::CreationTimeNs),
             CLEAN_STOP_TAG => Ok(Self::CleanStop),
+            SERIAL_TAG => u64::deserialize_reader(reader).map(Self::Serial),
             tag => LogRecord::deserialize_reader(&mut [tag].chain(reader)).map(Self::Record),
         }
     }
@@ -63,13 +68,14 @@ impl VoteLog {
         directory.sync()
     }
 
-    /// Replaces the file with one that holds `records`, which are durable on return.
+    /// Replaces the file with one that holds `records`, which are durable on return. It keeps the serial.
     pub(crate) fn create(
         directory: Directory,
         records: Vec<LogRecord>,
         file_bytes: u32,
     ) -> Result<Self> {
-        let (file, capacity) = write_file(&directory, &records, file_bytes)?;
+        let serial = read_log_serial(&directory)?;
+        let (file, capacity) = write_file(&directory, &records, serial, file_bytes)?;
         if !records.iter().any(is_vote_floor) && directory.open_file(LOST_MARKER_NAME)?.is_some() {
             directory.remove_file(LOST_MARKER_NAME)?;
             directory.sync()?;
@@ -80,6 +86,7 @@ impl VoteLog {
             capacity,
             file_bytes,
             records,
+            serial,
         })))
     }
 
@@ -96,6 +103,15 @@ impl VoteLog {
                 prune_records(&mut writer.records);
             }
             Ok(())
+        })
+    }
+
+    /// Appends the [`crate::VoteSerial`] that covers all earlier records.
+    pub fn append_serial(&mut self, serial: u64) -> Result<()> {
+        self.0.run(|writer| {
+            writer.reserve_space(SERIAL_FRAME_BYTES)?;
+            writer.serial = serial;
+            append_serial_frame(&mut writer.file, serial)
         })
     }
 
@@ -123,6 +139,8 @@ struct Writer {
     file_bytes: u32,
     /// The records that the next rewrite keeps, in write order.
     records: Vec<LogRecord>,
+    /// 0 if the log has none.
+    serial: u64,
 }
 
 impl Writer {
@@ -130,7 +148,8 @@ impl Writer {
     fn reserve_space(&mut self, byte_count: usize) -> Result<()> {
         if self.file.get_end() as usize + byte_count + OVERHEAD_BYTES > self.capacity as usize {
             let file_bytes = self.file_bytes.max(get_file_bytes(byte_count));
-            (self.file, self.capacity) = write_file(&self.directory, &self.records, file_bytes)?;
+            (self.file, self.capacity) =
+                write_file(&self.directory, &self.records, self.serial, file_bytes)?;
         }
         Ok(())
     }
@@ -155,10 +174,15 @@ fn append_creation_time(file: &mut LogFile) -> Result<()> {
     Ok(())
 }
 
+fn append_serial_frame(file: &mut LogFile, serial: u64) -> Result<()> {
+    (file.append_value(FrameKind::LogRecord, &(SERIAL_TAG, serial))).map(drop)
+}
+
 /// Returns the new file, and the capacity of each of its copies.
 fn write_file(
     directory: &Directory,
     records: &[LogRecord],
+    serial: u64,
     file_bytes: u32,
 ) -> Result<(LogFile, u32)> {
     let frame_bytes = records.iter().map(count_frame_bytes).sum();
@@ -170,6 +194,9 @@ fn write_file(
         }
         for record in records {
             file.append_value(FrameKind::LogRecord, record)?;
+        }
+        if serial > 0 {
+            append_serial_frame(file, serial)?;
         }
         Ok(())
     })?;
@@ -198,6 +225,19 @@ fn is_vote_floor(record: &LogRecord) -> bool {
     matches!(record, LogRecord::VoteFloor(_))
 }
 
+/// Returns the last serial in the log, or 0 if it has none.
+pub(crate) fn read_log_serial(directory: &Directory) -> Result<u64> {
+    let Some(file) = directory.open_file(VOTE_LOG_NAME)? else {
+        return Ok(0);
+    };
+    let (entries, _) = read_entries(directory, &file)?;
+    let serial = entries.iter().rev().find_map(|entry| match entry {
+        Entry::Serial(serial) => Some(*serial),
+        _ => None,
+    });
+    Ok(serial.unwrap_or(0))
+}
+
 /// Returns the unpruned records. They include no `VoteFloor` and no nonce
 /// if the file is missing, damaged, a copy, or marked as lost.
 pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
@@ -212,7 +252,7 @@ pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
             Entry::Record(LogRecord::LegacyCopiedLog) => records.push(LogRecord::VoteFloor(None)),
             Entry::Record(record) => records.push(record),
             Entry::CreationTimeNs(time_ns) => is_copy = actual_ns != Some(time_ns),
-            Entry::CleanStop => {}
+            Entry::CleanStop | Entry::Serial(_) => {}
         }
     }
     let is_lost = is_damaged || directory.open_file(LOST_MARKER_NAME)?.is_some();

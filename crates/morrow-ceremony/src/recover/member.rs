@@ -81,7 +81,7 @@ impl RecoveringMember {
         self.restore_archived_blocks().context(ARCHIVE_ADVICE)?;
         let (nonce, now_ms) = (Digest(rand::random()), read_unix_ms()?);
         let report = (self.open_validator()?).prepare(nonce, now_ms, catch_up_height)?;
-        self.guard.renew_id();
+        self.guard.renew_id()?;
         // The generation can name the configuration of any share.
         let entries = self
             .iter_share_configurations()
@@ -145,7 +145,7 @@ impl RecoveringMember {
             self.id
         );
         (self.open_validator()?).check_proposal(generation, consent, read_unix_ms()?)?;
-        self.guard.renew_id();
+        self.guard.renew_id()?;
         (channel.get_approvals(generation)).add_signature(self.id, signer, Some(&self.store))
     }
 
@@ -165,7 +165,7 @@ impl RecoveringMember {
         };
         let copies = channel.read_sender_indexes(generation)?;
         StoppedValidator::accept_generation(disk(), &genesis, &verifier, self.id, consent)?;
-        self.guard.renew_id();
+        self.guard.renew_id()?;
         // Another user may own the file, and have installed the generation there.
         if genesis != store.genesis {
             replace_genesis_file(&store.config.genesis, &genesis)?;

@@ -120,6 +120,7 @@ impl NetworkLayout {
             key_file: "validator.key".into(),
             releases_directory: None,
             data_directory: "data".into(),
+            id_directory: None,
             retention_hours: None,
             require_retention: false,
             worker_threads: None,

@@ -1,103 +1,206 @@
-//! Decides when the [`DirectoryIds`] are checked and renewed.
+//! Decides when the [`DirectoryIds`] and the [`VoteSerial`] are checked and renewed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use morrow_storage::{DirectoryIds, FileDisk, StorageError};
-use morrow_types::{MemberId, Network};
+use anyhow::{Context, Result, ensure};
+use morrow_storage::{DirectoryIds, FileDisk, StorageError, VoteLog, VoteSerial};
+use morrow_types::{LogRecord, MemberId, Network};
+use rustix::fs::{Access, access, statfs};
 
 use crate::Config;
 use crate::clock::read_unix_ms;
 use crate::lock::Mutex;
 
-/// A backup escapes detection only if the validator crashes within this time after it was made.
+/// Limits the age of an undetected backup that has the current vote log, as through a hard link.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+const REMEDY: &str = "set id_directory in config.toml to a writable directory that survives restarts, on another volume than the data";
 
 /// Proof that an outdated data directory has been marked as lost state.
 #[derive(Clone)]
-pub struct DirectoryGuard(Arc<Mutex<State>>);
+pub struct DirectoryGuard(Arc<State>);
 
 struct State {
     disk: Arc<FileDisk>,
-    key_directory: PathBuf,
+    /// It is opened by its path each time, because a restore may have replaced it.
+    id_directory: PathBuf,
     network: Network,
     member: MemberId,
     /// A run that never votes outdates nothing. So a volume that was mounted too late stays intact
     /// while the network is down, when no quorum could help its validator to recover.
-    has_renewed: bool,
-    has_failed: bool,
+    has_renewed: AtomicBool,
+    /// Held during a renewal, which only a run's first vote may wait for.
+    renewal_lock: Mutex<()>,
+    /// The last one in the open vote log.
+    vote_serial: AtomicU64,
 }
 
-impl State {
-    /// Opens the key directory by its path each time, because a restore may have replaced it.
-    fn open_ids(&self) -> Result<DirectoryIds, StorageError> {
-        let key_disk = Arc::new(FileDisk::open_shared(&self.key_directory)?);
-        Ok(DirectoryIds::new(
-            self.disk.clone(),
-            key_disk,
-            &self.network,
-            self.member.to_address(),
-        ))
-    }
+/// Returns the id directory of `config`. Fails unless the validator can keep its ids there.
+pub fn check_id_directory(config: &Config) -> Result<PathBuf> {
+    let key_directory = config.to_key_directory().get_path()?;
+    let path = config.id_directory.clone().unwrap_or(key_directory);
+    let is_in_memory = |path: &Path| {
+        statfs(path).map(|volume| MEMORY_FILE_SYSTEMS.contains(&(volume.f_type as u32)))
+    };
+    let check = || {
+        let permissions = Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK;
+        access(path.join("."), permissions).context("it is not a writable directory")?;
+        // The data directory may not exist yet.
+        let mut data_paths = config.data_directory.ancestors();
+        ensure!(
+            !is_in_memory(&path)? || data_paths.find_map(|it| is_in_memory(it).ok()) != Some(false),
+            "it is in memory, and the data is not"
+        );
+        if let (Some(_), Ok(data)) = (&config.id_directory, config.data_directory.canonicalize()) {
+            let is_outside = !path.canonicalize()?.starts_with(data);
+            ensure!(is_outside, "it is inside data_directory");
+        }
+        Ok(())
+    };
+    check().with_context(|| describe_failure(&path))?;
+    Ok(path)
+}
+
+fn describe_failure(id_directory: &Path) -> String {
+    format!(
+        "cannot record the data directory's id in {}, and a restored one could then contradict its votes; {REMEDY}",
+        id_directory.display()
+    )
 }
 
 impl DirectoryGuard {
-    /// Voids the vote log on `disk` if the key directory records a later data directory.
+    /// Voids the vote log on `disk` if the id directory records a later data directory or vote.
     pub fn check_directory(
         config: &Config,
         disk: Arc<FileDisk>,
         network: &Network,
         member: MemberId,
     ) -> Result<Self> {
-        let state = State {
+        let guard = Self(Arc::new(State {
             disk,
-            key_directory: config.to_key_directory().get_path()?,
+            id_directory: check_id_directory(config)?,
             network: *network,
             member,
-            has_renewed: false,
-            has_failed: false,
+            has_renewed: AtomicBool::new(false),
+            renewal_lock: Mutex::default(),
+            vote_serial: AtomicU64::new(0),
+        }));
+        let key_directory = config.to_key_directory().get_path()?;
+        let void_outdated_votes = || {
+            let ids = guard.open_ids()?;
+            if config.id_directory.is_some() {
+                ids.inherit_ids(&guard.open_ids_in(&key_directory)?)?;
+            }
+            ids.void_outdated_votes()
         };
         let path = config.data_directory.display();
-        if (state.open_ids().and_then(|ids| ids.void_outdated_votes()))
-            .with_context(|| format!("cannot open data directory {path}"))?
-        {
+        if void_outdated_votes().with_context(|| format!("cannot open data directory {path}"))? {
             tracing::warn!(
                 %path,
-                "the data directory is copied or outdated, because the key directory records another id; recovering as after lost state"
+                id_directory = %guard.0.id_directory.display(),
+                "the data directory is copied or outdated, because the id directory records another id or a later vote; recovering as after lost state"
             );
         }
-        Ok(Self(Arc::new(Mutex::new(state))))
+        Ok(guard)
     }
 
-    /// Makes every other copy of the data directory outdated. Call it before a run's first vote.
-    ///
-    /// A failure is only logged, so that a read-only key directory prevents no vote.
-    pub fn renew_id(&self) {
-        let mut state = self.0.lock();
-        let result =
-            (state.open_ids()).and_then(|ids| ids.renew_ids(rand::random(), read_unix_ms()));
-        if let (Err(error), false) = (&result, state.has_failed) {
-            tracing::warn!(
-                %error,
-                "cannot record the data directory's id, so a restored one needs --recover; the key directory must be writable"
-            );
+    /// Makes every other copy of the data directory and of its vote log outdated. The log must not be open.
+    pub fn renew_id(&self) -> Result<()> {
+        (self.renew_directory_id())
+            .and_then(|()| self.open_ids()?.renew_serial(read_unix_ms()))
+            .with_context(|| describe_failure(&self.0.id_directory))
+    }
+
+    /// Must precede [`Self::commit_records`], and the first message of a run.
+    pub(crate) fn attach_log(&self, log: &mut VoteLog) -> Result<()> {
+        let serial = (self.open_ids().and_then(|ids| ids.align_serials(log)))
+            .with_context(|| describe_failure(&self.0.id_directory))?;
+        self.0.vote_serial.store(serial, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Makes `records` durable in `log`. If they include a vote, it returns only once the id directory
+    /// has outdated every log without it.
+    pub(crate) fn commit_records(
+        &self,
+        log: &mut VoteLog,
+        records: &[LogRecord],
+    ) -> Result<(), StorageError> {
+        let state = &*self.0;
+        let has_vote = records.iter().any(|it| matches!(it, LogRecord::Vote(_)));
+        if has_vote && !state.has_renewed.load(Ordering::Relaxed) {
+            self.retry_until_recorded(|| self.renew_directory_id());
         }
-        (state.has_renewed, state.has_failed) = (true, result.is_err());
+        records.iter().try_for_each(|record| log.append(record))?;
+        if !has_vote {
+            return log.sync();
+        }
+        let serial =
+            VoteSerial::get_next(state.vote_serial.load(Ordering::Relaxed), read_unix_ms());
+        state.vote_serial.store(serial, Ordering::Relaxed);
+        log.append_serial(serial)?;
+        log.sync()?;
+        self.retry_until_recorded(|| {
+            let disk = Arc::new(FileDisk::open_for_update(&state.id_directory)?);
+            VoteSerial::new(disk, &state.network, state.member.to_address()).record_serial(serial)
+        });
+        Ok(())
     }
 
     /// Outdates the backups that were made since the last renewal of this run.
-    pub(crate) fn repeat_renewal(&self) {
-        if self.0.lock().has_renewed {
-            self.renew_id();
+    pub(crate) fn repeat_renewal(&self) -> Result<(), StorageError> {
+        match self.0.has_renewed.load(Ordering::Relaxed) {
+            true => self.renew_directory_id(),
+            false => Ok(()),
         }
     }
 
     pub(crate) fn renew_periodically(&self) -> ! {
+        let mut has_failed = false;
         loop {
             std::thread::sleep(RENEWAL_INTERVAL);
-            self.repeat_renewal();
+            let result = self.repeat_renewal();
+            if let (Err(error), false) = (&result, has_failed) {
+                tracing::warn!(%error, "{}", describe_failure(&self.0.id_directory));
+            }
+            has_failed = result.is_err();
         }
+    }
+
+    fn renew_directory_id(&self) -> Result<(), StorageError> {
+        let _lock = self.0.renewal_lock.lock();
+        self.open_ids()?.renew_ids(rand::random(), read_unix_ms())?;
+        self.0.has_renewed.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn retry_until_recorded(&self, record: impl Fn() -> Result<(), StorageError>) {
+        let Err(error) = record() else {
+            return;
+        };
+        let failure = describe_failure(&self.0.id_directory);
+        tracing::error!(%error, "votes are withheld until a retry succeeds: {failure}");
+        while record().is_err() {
+            std::thread::sleep(RETRY_DELAY);
+        }
+        tracing::info!("the id directory is writable again, and votes resume");
+    }
+
+    fn open_ids(&self) -> Result<DirectoryIds, StorageError> {
+        self.open_ids_in(&self.0.id_directory)
+    }
+
+    fn open_ids_in(&self, id_directory: &Path) -> Result<DirectoryIds, StorageError> {
+        Ok(DirectoryIds::new(
+            self.0.disk.clone(),
+            Arc::new(FileDisk::open_shared(id_directory)?),
+            &self.0.network,
+            self.0.member.to_address(),
+        ))
     }
 }

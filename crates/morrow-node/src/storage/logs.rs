@@ -3,7 +3,6 @@
 //! The queues have no limit of their own. The driver stops taking input while their oldest record
 //! is overdue, which bounds them by the traffic of that time.
 
-use std::sync::Once;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -56,21 +55,16 @@ pub fn spawn_vote_log(
     let (writer, records) = LogWriter::new();
     let sync_seconds = metrics.sync_seconds.with_label_values(&["vote"]);
     let thread = supervisor.spawn("vote-log", ThreadClass::Consensus, move || {
-        let first_vote = Once::new();
-        let commit = |log: &mut VoteLog, group: &[LogRecord]| {
-            if group.iter().any(|it| matches!(it, LogRecord::Vote(_))) {
-                first_vote.call_once(|| guard.renew_id());
-            }
-            group.iter().try_for_each(|record| log.append(record))?;
-            log.sync()
-        };
+        let commit = |log: &mut VoteLog, group: &[LogRecord]| guard.commit_records(log, group);
         let report = |log: &mut VoteLog, count| {
             inputs.send(Input::LogSynced { count });
             log.compact()
         };
         commit_groups(&mut log, &records, &sync_seconds, commit, report)
             .context("cannot write the vote log")?;
-        guard.repeat_renewal();
+        if let Err(error) = guard.repeat_renewal() {
+            tracing::warn!(%error, "cannot renew the data directory's id at the stop");
+        }
         Ok(())
     })?;
     Ok((writer, thread))

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use morrow_storage::{DirectoryIds, DiskFault, MemoryDisk};
+use morrow_storage::{
+    DirectoryIds, Disk, DiskFault, MemoryDisk, StorageError, VoteLog, VoteSerial,
+};
 use morrow_types::LogRecord;
 
 use crate::chain::*;
+use crate::votes::create_view_records;
 
 fn create_ids(data: &MemoryDisk, keys: &MemoryDisk) -> DirectoryIds {
     DirectoryIds::new(
@@ -17,7 +20,7 @@ fn create_ids(data: &MemoryDisk, keys: &MemoryDisk) -> DirectoryIds {
 }
 
 /// Returns whether a start on a copy of `data` trusts its vote log.
-fn is_intact(data: &MemoryDisk, keys: &MemoryDisk) -> bool {
+pub fn is_intact(data: &MemoryDisk, keys: &MemoryDisk) -> bool {
     let data = data.take_snapshot();
     create_ids(&data, keys).void_outdated_votes().unwrap();
     let log = open_disk(&data, create_small_options())
@@ -92,5 +95,125 @@ fn damaged_id_counts_as_lost_state() {
             .flip_random_bit("directory-id", 1)
             .unwrap();
         assert!(!is_intact(&data, &keys));
+    }
+}
+
+/// Performs the writes that precede the vote of `view`, whose serial is the view.
+pub fn commit_vote(log: &mut VoteLog, keys: &MemoryDisk, view: u64) -> Result<(), StorageError> {
+    (create_view_records(view).iter()).try_for_each(|record| log.append(record))?;
+    log.append_serial(view)?;
+    log.sync()?;
+    VoteSerial::new(Arc::new(keys.clone()), &create_network(), VALIDATOR).record_serial(view)
+}
+
+/// Keeps the file's creation time, as `cp` does.
+pub fn overwrite_file(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
+    let file = disk.open_file(name).unwrap().unwrap();
+    file.write_at(0, bytes).unwrap();
+}
+
+fn open_vote_log(data: &MemoryDisk) -> VoteLog {
+    open_disk(data, create_small_options()).unwrap().vote_log
+}
+
+/// Returns the data directory after each of 40 votes, which rewrite the log, and the key directory.
+fn create_vote_history() -> (Vec<MemoryDisk>, MemoryDisk) {
+    let (data, keys) = create_history().pop().unwrap();
+    let mut log = open_vote_log(&data);
+    let snapshots = (1..=40).map(|view| {
+        commit_vote(&mut log, &keys, view).unwrap();
+        log.compact().unwrap();
+        data.take_snapshot()
+    });
+    (snapshots.collect(), keys.clone())
+}
+
+#[test]
+fn snapshot_from_before_the_last_vote_is_lost_state() {
+    let (mut snapshots, keys) = create_vote_history();
+    let current = snapshots.pop().unwrap();
+    assert!(snapshots.iter().all(|data| !is_intact(data, &keys)));
+    // A start rewrites the log.
+    drop(open_vote_log(&current));
+    assert!(is_intact(&current, &keys));
+}
+
+#[test]
+fn power_cuts_during_votes_lose_no_state_and_hide_no_snapshot() {
+    for (victim, skipped_count, seed) in (0..2)
+        .flat_map(|victim| (0..12).flat_map(move |it| (0..8).map(move |seed| (victim, it, seed))))
+    {
+        let (data, keys) = create_history().pop().unwrap();
+        let (mut log, mut outdated) = (open_vote_log(&data), None);
+        [&data, &keys][victim].fail_operation(skipped_count, DiskFault::PowerCut);
+        for view in 1.. {
+            let snapshot = data.take_snapshot();
+            if commit_vote(&mut log, &keys, view).is_err() {
+                break;
+            }
+            outdated = Some(snapshot);
+        }
+        data.lose_power(seed);
+        keys.lose_power(seed);
+        assert!(is_intact(&data, &keys), "{victim} {skipped_count} {seed}");
+        assert!(outdated.is_none_or(|data| !is_intact(&data, &keys)));
+    }
+}
+
+/// The start repeats that vote, so its serial must be recorded first.
+#[test]
+fn start_records_the_serial_of_a_vote_that_a_crash_has_withheld() {
+    let (mut snapshots, keys) = create_vote_history();
+    let data = snapshots.pop().unwrap();
+    let snapshot = data.take_snapshot();
+    commit_vote(&mut open_vote_log(&data), &MemoryDisk::new(), 41).unwrap();
+    assert!(is_intact(&snapshot, &keys));
+    let serial = create_ids(&data, &keys).align_serials(&mut open_vote_log(&data));
+    assert_eq!(serial.unwrap(), 41);
+    assert!(is_intact(&data, &keys) && !is_intact(&snapshot, &keys));
+}
+
+#[test]
+fn voided_log_stays_lost_until_its_recovery_and_is_not_voided_again() {
+    for is_running in [false, true] {
+        let (snapshots, keys) = create_vote_history();
+        let (data, ids) = (&snapshots[0], create_ids(&snapshots[0], &keys));
+        assert!(ids.void_outdated_votes().unwrap());
+        if is_running {
+            ids.align_serials(&mut open_vote_log(data)).unwrap();
+        } else {
+            ids.renew_serial(0).unwrap();
+        }
+        assert!(!is_intact(data, &keys));
+        assert_eq!(is_intact(&snapshots[39], &keys), is_running);
+        let mut log = open_vote_log(data);
+        let floor = LogRecord::VoteFloor(Some(morrow_types::View(50)));
+        log.append(&floor).and_then(|()| log.sync()).unwrap();
+        assert!(is_intact(data, &keys));
+    }
+}
+
+#[test]
+fn damaged_vote_serial_hides_no_snapshot() {
+    let (snapshots, keys) = create_vote_history();
+    let name = keys.list_files().unwrap().pop().unwrap();
+    let bytes = read_file(&keys, &name);
+    for offset in (0..12).chain(4096..bytes.len()) {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1;
+        overwrite_file(&keys, &name, &damaged);
+        assert!(!is_intact(&snapshots[38], &keys), "offset {offset}");
+    }
+}
+
+#[test]
+fn new_id_directory_inherits_the_id_and_the_vote_serial() {
+    let (mut snapshots, keys) = create_vote_history();
+    let (current, other) = (snapshots.pop().unwrap(), create_disk());
+    commit_vote(&mut open_vote_log(&other), &MemoryDisk::new(), 99).unwrap();
+    for (data, expected) in [(&current, true), (&snapshots[38], false), (&other, false)] {
+        let id_disk = MemoryDisk::new();
+        (create_ids(data, &id_disk).inherit_ids(&create_ids(data, &keys))).unwrap();
+        assert_eq!(is_intact(data, &id_disk), expected);
     }
 }

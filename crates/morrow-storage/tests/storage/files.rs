@@ -109,7 +109,7 @@ fn any_one_file_of_another_owner_or_version_is_refused_and_nothing_changes() {
         );
         assert!(matches!(result, Err(StorageError::WrongValidator { .. })));
 
-        bytes[8] = 6;
+        bytes[8] = 7;
         let checksum = crc32fast::hash(&[&[0; 8], &bytes[..46]].concat());
         bytes[46..50].copy_from_slice(&checksum.to_le_bytes());
         assert_eq!(read_files(&disk).len(), 1);
@@ -117,7 +117,7 @@ fn any_one_file_of_another_owner_or_version_is_refused_and_nothing_changes() {
         let result = open_disk(&disk, Options::default());
         assert!(matches!(
             result,
-            Err(StorageError::UnsupportedVersion { version: 6, .. })
+            Err(StorageError::UnsupportedVersion { version: 7, .. })
         ));
         assert_eq!(read_files(&disk), [(bytes, name)]);
     }

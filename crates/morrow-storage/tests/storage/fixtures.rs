@@ -93,6 +93,11 @@ fn version_5_files_are_read() {
     check_fixtures(5, ProposalVersion::V5);
 }
 
+#[test]
+fn version_6_files_are_read() {
+    check_fixtures(6, ProposalVersion::V5);
+}
+
 /// A build that reads only version 1 checks this file first, before it writes anything.
 #[test]
 fn opening_version_1_files_raises_the_version_of_the_vote_log() {

@@ -6,6 +6,7 @@ use morrow_storage::{Disk, DiskFault, FileDisk, MemoryDisk, Options, StorageErro
 use morrow_types::{LogRecord, ProposalVersion, Subject, View, encode};
 
 use crate::chain::*;
+use crate::directory_id::{commit_vote, is_intact, overwrite_file};
 
 const NAME: &str = "votes.log";
 /// The bytes of the watermark, which is a hint: a log with an invalid one is still whole.
@@ -327,15 +328,27 @@ fn damage_to_both_copies_of_a_vote_is_lost_state() {
     }
 }
 
-/// A torn write leaves the same bytes, so only a second sync before each vote could detect this.
+/// A torn write leaves the same bytes in the log, so only the vote serial shows the damage.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_damage_to_both_copies_of_the_last_vote_in_a_power_cut_is_lost_state() {
-    let (disk, records, before, after) = write_log();
-    let bytes = read_file(&disk.take_durable_snapshot(), NAME)[..after.len()].repeat(2);
-    assert_eq!(restore_file(&bytes), records);
-    let bit_index = find_undetected_flip(&bytes, before.len()..after.len(), &records);
-    assert_eq!(bit_index, None, "known issue: the vote is forgotten");
+fn damage_to_both_copies_of_the_last_vote_in_a_power_cut_is_lost_state() {
+    let (disk, keys) = (create_disk(), MemoryDisk::new());
+    let opened = open_disk(&disk, create_small_log_options());
+    let mut vote_log = opened.unwrap().vote_log;
+    commit_vote(&mut vote_log, &keys, 1).unwrap();
+    commit_vote(&mut vote_log, &keys, 2).unwrap();
+    let (disk, keys) = (disk.take_durable_snapshot(), keys.take_durable_snapshot());
+    let bytes = read_file(&disk, NAME);
+    assert!(is_intact(&disk, &keys));
+    let copy = &bytes[..bytes.len() / 2];
+    let used_bytes = copy.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    for bit_index in WATERMARK.end * 8..used_bytes * 8 {
+        let mut damaged = bytes.clone();
+        for copy_start in [0, copy.len()] {
+            damaged[copy_start + bit_index / 8] ^= 1 << (bit_index % 8);
+        }
+        overwrite_file(&disk, NAME, &damaged);
+        assert!(!is_intact(&disk, &keys), "bit {bit_index}");
+    }
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl TestNetwork {
         );
     }
 
-    fn pay_transfers(&self) {
+    pub fn pay_transfers(&self) {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         assert_eq!(runtime.block_on(self.submit_transfers(3, 0)).len(), 3);
     }

@@ -9,6 +9,7 @@ use morrow_keys::SealingConfig;
 use morrow_types::WIRE_FORMAT_VERSION;
 use rustix::process::Signal;
 
+use crate::disk_shim::DiskShim;
 use crate::support::{TestNetwork, VALIDATOR_COUNT, assert_failure, wait_until};
 
 const OUTDATED: &str = "the data directory is copied or outdated";
@@ -76,6 +77,11 @@ fn stop_all(network: &mut TestNetwork, signal: Signal) {
 /// Returns whether that validator distrusted its vote log before any peer could warn it.
 fn is_saved_directory_lost(network: &mut TestNetwork) -> bool {
     network.run_script("rm -r validator-0/data; mv saved validator-0/data");
+    is_vote_log_lost(network)
+}
+
+/// Like [`is_saved_directory_lost`], for the present data directory.
+fn is_vote_log_lost(network: &mut TestNetwork) -> bool {
     network.spawn(0, network.create_validator_command(0));
     wait_until("validator 0 serves HTTP", || {
         network.get_http(0, "/healthz").is_some()
@@ -120,7 +126,9 @@ fn volume_that_returns_after_votes_with_a_restored_key_directory_is_lost_state()
         network.wait_for_renewal("validator-0");
     }
     network.stop_validator(0, Signal::KILL);
-    network.run_script("mv validator-0/data saved; rm validator-0/directory-id-*");
+    network.run_script(
+        "mv validator-0/data saved; rm validator-0/directory-id-* validator-0/vote-serial-*",
+    );
     network.start_validators(0..1);
     network.wait_for_renewal("validator-0");
     stop_all(&mut network, Signal::KILL);
@@ -142,20 +150,81 @@ fn key_directory_that_is_restored_under_a_running_validator_stays_in_use() {
 }
 
 #[test]
-fn read_only_key_directory_prevents_no_vote_and_no_upgrade() {
+fn vote_log_that_is_overwritten_with_a_recent_backup_is_lost_state() {
+    let mut network = start_voting_network();
+    network.signal_validator(0, Signal::STOP);
+    network.run_script("cp validator-0/data/votes.log saved");
+    network.signal_validator(0, Signal::CONT);
+    // Every quorum now needs its votes.
+    network.stop_validator(3, Signal::KILL);
+    network.pay_transfers();
+    for index in 0..3 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    network.run_script("cp saved validator-0/data/votes.log");
+    assert!(is_vote_log_lost(&mut network));
+}
+
+#[test]
+fn read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade() {
     let mut network = start_voting_network();
     network.wait_for_renewal("validator-0");
     network.stop_validator(0, Signal::TERM);
-    network.run_script("chmod 400 validator-0/directory-id-*; chmod 500 validator-0");
+    network.run_script("chmod 400 validator-0/*-0; chmod 500 validator-0; mkdir ids");
+    let version = WIRE_FORMAT_VERSION.to_string();
+    let check_arguments = ["--check-protocol", &version];
+    for (id_directory, cause) in [
+        (None, "it is not a writable directory"),
+        (Some("../missing"), "it is not a writable directory"),
+        (Some("data"), "it is inside data_directory"),
+    ] {
+        network.edit_config(0, |it| it.id_directory = id_directory.map(Into::into));
+        for arguments in [&check_arguments[..], &["--check"], &[]] {
+            let mut command = network.create_unprivileged_command(0);
+            let output = command.args(arguments).output().unwrap();
+            assert_failure(&output, 1, cause);
+            assert_failure(&output, 1, "set id_directory");
+        }
+    }
+    network.edit_config(0, |it| it.id_directory = Some("../ids".into()));
     let mut check = network.create_unprivileged_command(0);
-    check.args(["--check-protocol", &WIRE_FORMAT_VERSION.to_string()]);
-    let output = check.output().unwrap();
+    let output = check.args(check_arguments).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     network.spawn(0, network.create_unprivileged_command(0));
-    network.wait_for_log(0, "cannot record the data directory's id");
+    network.wait_until_ready(0);
+    network.stop_validator(3, Signal::KILL);
+    network.pay_transfers();
     assert!(!network.read_log(0).contains(OUTDATED));
     network.run_script("chmod 700 validator-0");
-    network.wait_for_renewal("validator-0");
+}
+
+#[test]
+fn votes_are_withheld_while_the_id_directory_is_unavailable() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir ids");
+    network.edit_config(0, |it| it.id_directory = Some("../ids".into()));
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.run_script("mv ids unmounted");
+    network.wait_for_log(0, "votes are withheld");
+    network.wait_for_metric(0, "morrow_disk_stalled", 1.0);
+    network.run_script("mv unmounted ids");
+    network.wait_until_ready(0);
+    network.stop_validator(3, Signal::KILL);
+    network.pay_transfers();
+}
+
+#[test]
+fn start_syncs_the_installed_files_before_it_votes() {
+    for name in ["validator.key", "config.toml", "genesis.json"] {
+        let (mut network, shim) = (TestNetwork::initialize(&[]), DiskShim::compile());
+        shim.create_trigger();
+        let command = network.create_validator_command(0);
+        network.spawn(0, shim.inject_blocking(command, "sync", name));
+        shim.wait_until_blocked();
+        assert!(!network.read_log(0).contains("validator started"));
+        shim.remove_trigger();
+        network.wait_for_log(0, "validator started");
+    }
 }
 
 #[test]

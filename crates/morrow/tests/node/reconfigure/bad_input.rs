@@ -9,7 +9,7 @@ use crate::support::{TestNetwork, assert_failure};
 fn assert_refusal(network: &TestNetwork, line: &str, code: i32, expected: &str) {
     let list_files = || {
         network.run_script(
-            "find . -name data -prune -o -type f ! -name validator.log ! -name 'directory-id-*' -exec cksum {} + | sort",
+            "find . -name data -prune -o -type f ! -name validator.log ! -name 'directory-id-*' ! -name 'vote-serial-*' -exec cksum {} + | sort",
         )
     };
     let files = list_files();

@@ -33,7 +33,8 @@ fn validator_that_cannot_erase_its_share_does_not_prepare() {
     let mut network = TestNetwork::start(&[]);
     network.read_output("reconfigure rehearse --directory . --no-submit");
     network.stop_validator(0, Signal::TERM);
-    network.run_script("chmod 555 validator-0");
+    network.edit_config(0, |config| config.id_directory = Some("../ids".into()));
+    network.run_script("mkdir ids; chmod 555 validator-0");
     let check = network
         .create_unprivileged_command(0)
         .arg("--check")

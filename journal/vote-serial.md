@@ -1,0 +1,37 @@
+# A vote leaves only after its serial is recorded elsewhere
+
+## Problem
+
+Three faults let a validator of 0.5.0 forget a vote without noticing: [a snapshot from the last 5 s](bugs/snapshot-of-last-5s.md), [`cp` over `votes.log`](bugs/restored-vote-log-votes-twice.md),
+and [a power cut with damage to both copies of the last vote](bugs/both-vote-copies-damaged.md). Each leaves a log that is valid and too short. Nothing outside the log said how long it had to be.
+
+## Options (reasoned; only the last was built)
+
+| Option | Why not |
+|---|---|
+| Renew the [directory id](directory-id.md) before each stored vote, and write it into the log | Four syncs a block, and later consensus votes stay unprotected. |
+| Sync the watermark a second time, as 0.4.0 did | It detects the damage, but no restore. |
+| Write the serial in parallel with the log | After an ordinary power cut the log can be one group behind, so the last vote stays unprotected. Voiding such a log would halt a network after a shared power cut. |
+| Write the whole last group to the id directory in parallel, and repair from it | It needs the time of one sync, but also a thread and a repair path, and damage to three copies stays undetected. |
+| **Sync the log with a serial, and then the serial in the id directory** | One rule detects all three, for the price of the second sync of 0.4.0. |
+
+## Design
+
+A group with a vote ends with a frame that holds the next serial, which is at least the Unix time in milliseconds. `vote-serial-NETWORK-MEMBER` has two slots of serial (8) and checksum (4), at offsets 0 and 4096.
+A vote overwrites the lower one, so it changes no metadata. If one slot is invalid, the log must be above the other, which holds after a torn write and not after damage.
+
+A start aligns both values. A voided log takes the recorded serial, or every restart would void its recovery. A log that is ahead is recorded first, because the validator repeats its votes.
+Neither outdates another directory, so a volume that is mounted late stays intact. The steps of `morrow recover` raise the serial too.
+
+The directory id stays. It covers a backup that has the current vote log through a hard link, but older blocks.
+
+## Cost
+
+The data directory has format 6. Each vote waits for two syncs, and the delay bound must cover both. The simulator charges one sync time for a group, which now stands for the two together.
+
+MEASUREMENTS
+
+## What remains
+
+A rollback of both directories, or an id directory that is emptied at each start, hides a restore of the data. An absent record must be accepted, because a key backup from before the first vote has none.
+A start refuses an id directory in memory, which is the common case of the second.
