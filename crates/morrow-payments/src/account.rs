@@ -16,7 +16,9 @@ use rayon::prelude::*;
 
 use crate::decision::Attempt;
 use crate::id::{SlotSchedule, TagKey};
-use crate::{ExternalSigner, MasterKey, Order, PaymentKey, PolicyViolation, Reference};
+use crate::{
+    AccountName, ExternalSigner, MasterKey, Order, PaymentKey, PolicyViolation, Reference,
+};
 
 /// For fewer, waking a thread costs more processor time than the signatures.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
@@ -102,6 +104,14 @@ impl Account {
             (true, None) => Err(PolicyViolation::MissingAccount),
             (false, Some(_)) => Err(PolicyViolation::UnexpectedAccount),
             _ => Ok(()),
+        }
+    }
+
+    /// Returns the sender of the transfers that pay `reference`.
+    pub fn derive_sender(&self, reference: &Reference) -> PublicKey {
+        match (&self.signer, reference.get_account()) {
+            (Signer::Master(key), Some(name)) => key.derive_public_key(&AccountName(name.into())),
+            _ => self.sender,
         }
     }
 

@@ -33,6 +33,7 @@ mod readiness;
 mod reference;
 mod rotation;
 mod run;
+mod sender;
 #[cfg(test)]
 mod simulation;
 mod spelling;

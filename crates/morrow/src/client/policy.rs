@@ -9,7 +9,7 @@ use morrow_payments::PaymentPolicy;
 use morrow_types::Address;
 
 use super::currency_amount::CurrencyAmount;
-use super::table::read_table;
+use super::table::{check_comment_marker, read_table};
 use crate::output::UsageError;
 
 #[derive(clap::Args)]
@@ -53,6 +53,7 @@ impl PolicyArguments {
 fn read_receivers(path: &Path) -> Result<HashSet<PublicKey>> {
     let mut receivers = HashSet::new();
     read_table(path, &["receiver"], &["name"], |row| {
+        check_comment_marker(&row)?;
         receivers.insert(row.parse::<Address>("receiver")?.0);
         Ok(())
     })?;

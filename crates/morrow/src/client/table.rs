@@ -35,11 +35,6 @@ impl Row<'_> {
         self.get_cell(column, 1)
     }
 
-    /// Returns the first cell as written.
-    pub fn get_first_text(&self) -> &str {
-        &self.record[0]
-    }
-
     fn get_cell(&self, column: &str, offset: usize) -> &str {
         let position = self.columns.iter().position(|name| name == column);
         position
@@ -294,7 +289,22 @@ fn check_cells(columns: &[String], record: &csv::StringRecord) -> Result<()> {
     Ok(())
 }
 
-/// The parser reads `"Big" order` as `Big order`, so text after a closing quote is refused.
+/// Fails for a row that may be meant as a comment. A reader whose first column can be text must call it.
+pub fn check_comment_marker(row: &Row) -> Result<()> {
+    // The source starts with a semicolon too if that delimits an empty first cell.
+    let has_marker = |text: &str| {
+        let mut markers = ["#", "//", "/*", "--", ";"].iter();
+        markers.any(|marker| text.trim_start().starts_with(marker))
+    };
+    ensure!(
+        !(has_marker(row.source) && has_marker(&row.record[0])),
+        "the row starts with a comment marker, but CSV has no comments; delete the row, or put its first value in double quotes to use it"
+    );
+    Ok(())
+}
+
+/// The parser reads `"Big" order` as `Big order`, so text after a closing quote is refused. After
+/// white space, or the `=` of a spreadsheet's text formula, it keeps the quotes as part of the value.
 fn check_quotes(row: &Row) -> Result<()> {
     let mut source = row.source;
     for (position, cell) in row.record.iter().enumerate() {
@@ -308,6 +318,14 @@ fn check_quotes(row: &Row) -> Result<()> {
             ensure!(
                 source.get(..length).is_some_and(is_closed),
                 "the value in column {} has text after its closing quote; put the whole value in double quotes, and double each quote inside it",
+                position + 1
+            );
+        } else {
+            let text = cell.trim_start();
+            ensure!(
+                !text.strip_prefix('=').unwrap_or(text).starts_with('"'),
+                "the value {} in column {} has white space or = before its opening quote, so the quotes may or may not belong to it; let the value start with its quote, and double each quote inside it",
+                text.trim_end(),
                 position + 1
             );
         }

@@ -21,6 +21,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Serialize)]
 struct RowResult<'a> {
     reference: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    account: Option<&'a str>,
     status: &'static str,
     sender: PublicKey,
     id: Option<TransferId>,
@@ -41,8 +43,8 @@ struct DryRunResult {
     is_payable: bool,
 }
 
-struct Report {
-    sender: PublicKey,
+struct Report<'a> {
+    payer: &'a Payer,
     is_json: bool,
     row_count: usize,
     acknowledged_count: usize,
@@ -58,7 +60,7 @@ pub async fn pay_file(payer: &Payer, mut file: OrderFile, is_json: bool) -> Resu
     let created = file.created;
     let payment = &FilePayment::check_file(payer, &mut file, created).await?;
     let mut report = Report {
-        sender: payer.get_state_file().get_sender(),
+        payer,
         is_json,
         row_count: file.totals.row_count,
         acknowledged_count: 0,
@@ -155,7 +157,7 @@ fn describe_first_failure(payment: &FilePayment) -> Option<String> {
     (payment.iter_rows()).find_map(|(order, status)| describe_failure(&order.reference, status?))
 }
 
-impl Report {
+impl Report<'_> {
     fn add_rows<'a>(&mut self, rows: impl Iterator<Item = (&'a Order, &'a PaymentStatus)>) {
         let mut lines = Vec::new();
         for (order, status) in rows {
@@ -178,8 +180,9 @@ impl Report {
                 lines.push(
                     serde_json::to_string(&RowResult {
                         reference: order.reference.as_str(),
+                        account: order.reference.get_account(),
                         status: get_status_name(status),
-                        sender: settlement.map_or(self.sender, |settlement| settlement.sender),
+                        sender: self.payer.find_sender(&order.reference, status),
                         id,
                         height: settlement.map(|settlement| settlement.height),
                         sequence: settlement.map(|settlement| settlement.sequence),

@@ -2,6 +2,7 @@
 
 mod batch;
 mod payment_file;
+mod repeats;
 mod single;
 mod totals;
 
@@ -14,6 +15,7 @@ use morrow_payments::{
     NextAction, Order, Origin, Payer, PayerConfig, PaymentStatus, Reference, StoredReceipts,
 };
 use payment_file::FileArguments;
+use repeats::{AllowedRepeats, format_account_value};
 use single::TransferArguments;
 
 use crate::client::account::AccountArguments;
@@ -40,9 +42,10 @@ pub struct Arguments {
     /// Believe `expired` from the first validator alone. Use it only for your own validator
     #[arg(long)]
     trust_validator: bool,
-    /// Pay this new reference although it may be an earlier payment. The flag can be repeated
+    /// Pay this new reference although it may be an earlier payment. With a master key, write
+    /// ACCOUNT:REFERENCE. The flag can be repeated
     #[arg(long, value_name = "REFERENCE", conflicts_with = "id")]
-    allow_repeat: Vec<Reference>,
+    allow_repeat: Vec<String>,
     /// Print JSON, one line for each transfer
     #[arg(long)]
     json: bool,
@@ -64,7 +67,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     async fn submit_file(&self, path: &Path, key: AccountKey) -> Result<()> {
-        let file = self.file.open_file(path, &self.allow_repeat)?;
+        let file = self
+            .file
+            .open_file(path, AllowedRepeats::new(&self.allow_repeat))?;
         // State files of format version 1 are beside their CSV file.
         let sibling_path = path.with_added_extension("state");
         ensure!(
@@ -99,10 +104,11 @@ impl Arguments {
             let reference = transfer
                 .reference
                 .clone()
-                .context("--reference is required")?;
+                .context("--reference is required")?
+                .with_account(transfer.account.as_ref());
             let order = Order {
-                is_repeat_allowed: self.allow_repeat.contains(&reference),
-reference: reference.with_account(transfer.account.as_ref()),
+                is_repeat_allowed: AllowedRepeats::new(&self.allow_repeat).match_reference(&reference)?,
+                reference,
                 payment,
                 origin: Origin::Program,
             };
@@ -199,5 +205,8 @@ fn describe_failure(reference: &Reference, status: &PaymentStatus) -> Option<Str
         }
         None => "",
     };
-    Some(format!("reference {reference} {failure}{advice}"))
+    let value = format_account_value(reference)
+        .filter(|_| matches!(next_action, Some(NextAction::ConfirmRepeat)))
+        .map_or_else(String::new, |value| format!(" {value:?}"));
+    Some(format!("reference {reference} {failure}{advice}{value}"))
 }

@@ -9,9 +9,10 @@ use morrow_crypto::hash_parts;
 use morrow_payments::{Order, Origin, Payment, Reference, Timestamp, parse_decimal_amount};
 use morrow_types::{Address, Amount, Currency, MAX_MEMO_BYTES};
 
+use super::repeats::AllowedRepeats;
 use super::totals::ControlTotals;
 use crate::client::currency_amount::CurrencyAmount;
-use crate::client::table::{Row, read_table};
+use crate::client::table::{Row, check_comment_marker, read_table};
 
 /// A file is validated whole before anything is sent, at about 200 bytes of memory for a row.
 const MAX_ROW_COUNT: usize = 10_000_000;
@@ -77,17 +78,15 @@ impl Iterator for OrderFile {
 }
 
 impl FileArguments {
-    /// `allowed_repeats` are the values of `--allow-repeat`. It waits for the first chunk, so that most
-    /// errors are reported without a network.
-    pub fn open_file(&self, path: &Path, allowed_repeats: &[Reference]) -> Result<OrderFile> {
+    /// It waits for the first chunk, so that most errors are reported without a network.
+    pub fn open_file(&self, path: &Path, allowed_repeats: AllowedRepeats) -> Result<OrderFile> {
         let created = self.created.context("--created is required")?;
-        let (arguments, path, allowed_repeats) =
-            (self.clone(), path.to_owned(), allowed_repeats.to_vec());
+        let (arguments, path) = (self.clone(), path.to_owned());
         let (sender, parts) = mpsc::channel();
         // The receiver is gone only if the command has failed.
         std::thread::spawn(move || {
             let send_rows = |orders| drop(sender.send(Ok(FilePart::Rows(orders))));
-            let result = arguments.read_orders(&path, created, &allowed_repeats, send_rows);
+            let result = arguments.read_orders(&path, created, allowed_repeats, send_rows);
             drop(sender.send(result.map(FilePart::End).context("nothing was submitted")));
         });
         Ok(OrderFile {
@@ -102,10 +101,9 @@ impl FileArguments {
         &self,
         path: &Path,
         created: Timestamp,
-        allowed_repeats: &[Reference],
+        mut allowed_repeats: AllowedRepeats,
         send_rows: impl Fn(Arc<[Order]>),
     ) -> Result<ControlTotals> {
-        let allowed_repeats = HashSet::<_>::from_iter(allowed_repeats);
         let (mut orders, mut totals) = (Vec::new(), ControlTotals::default());
         let mut references = HashSet::new();
         let required = ["reference", "receiver", "amount|decimal_amount", "currency"];
@@ -120,12 +118,13 @@ impl FileArguments {
             if has_account {
                 (row.parse::<Reference>("account")?.normalize_cell()).context("invalid account")?;
             }
-            let reference = parse_new_reference(&row, &mut references)?;
+            let reference =
+                parse_new_reference(&row, &mut references)?.with_account(account.as_ref());
             let payment = parse_payment(&row)?;
             totals.add_payment(&payment);
             orders.push(Order {
-                is_repeat_allowed: allowed_repeats.contains(&reference),
-                reference: reference.with_account(account.as_ref()),
+                is_repeat_allowed: allowed_repeats.match_reference(&reference)?,
+                reference,
                 origin: Origin::File { created },
                 payment,
             });
@@ -145,9 +144,10 @@ impl FileArguments {
 
     /// Totals expose a cut amount, and a cut receiver or currency is malformed. Nothing exposes cut text.
     fn check_row_end(&self, row: &Row) -> Result<()> {
-        let ends_with_text = || row.is_last_column("reference") || row.is_last_column("memo");
+        let mut columns = ["receiver", "currency", "amount", "decimal_amount"].into_iter();
         ensure!(
-            row.is_terminated || !(self.expected_total.is_empty() || ends_with_text()),
+            row.is_terminated
+                || (!self.expected_total.is_empty() && columns.any(|it| row.is_last_column(it))),
             "the last row has no line break, so the file may be cut. If it is complete, add a line break at its end"
         );
         Ok(())
@@ -213,19 +213,6 @@ fn parse_amount(row: &Row, currency: Currency) -> Result<u64> {
         "the point in decimal_amount {text:?} may mark thousands or decimals; remove it, or write {text}0"
     );
     Ok(amount)
-}
-
-fn check_comment_marker(row: &Row) -> Result<()> {
-    // The source starts with a semicolon too if that delimits an empty first cell.
-    let has_marker = |text: &str| {
-        let mut markers = ["#", "//", "/*", "--", ";"].iter();
-        markers.any(|marker| text.trim_start().starts_with(marker))
-    };
-    ensure!(
-        !(has_marker(row.source) && has_marker(row.get_first_text())),
-        "the row starts with a comment marker, but CSV has no comments; delete the row, or put its first value in double quotes to pay it"
-    );
-    Ok(())
 }
 
 /// An unquoted comma, as in 1,250 or 12,50, moves the rest of the amount into the next cell. The row

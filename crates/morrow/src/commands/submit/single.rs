@@ -117,7 +117,7 @@ impl TransferArguments {
         };
         let (status_name, sender) = (
             get_status_name(&status),
-            payer.get_state_file().get_sender(),
+            payer.find_sender(&reference, &status),
         );
         let (mut result, is_recorded) = match status {
             PaymentStatus::Paid {

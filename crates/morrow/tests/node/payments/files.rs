@@ -188,3 +188,18 @@ fn outage_during_the_check_of_a_conflicting_file_pays_no_row() {
     assert_eq!(submission.join().unwrap().status.code(), Some(1));
     account.assert_paid(&network, [1, 0xffff]);
 }
+
+#[test]
+fn commented_row_of_the_allowed_receivers_permits_nothing() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let text = format!("name,receiver\n# Closed Bank,{}\n", account.key);
+    network.write_file("receivers.csv", text);
+    let command = account.format_single("a", 1) + " --allowed-receivers receivers.csv";
+    assert_failure(
+        &network.run_client(&command),
+        1,
+        "line 2: the row starts with a comment marker",
+    );
+    account.assert_paid(&network, []);
+}

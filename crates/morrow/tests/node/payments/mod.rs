@@ -1,5 +1,6 @@
 //! A reference is paid once, with the amount that the user meant, or `submit` names the cause.
 
+mod accounts;
 mod damage;
 mod files;
 mod first_use;
