@@ -164,7 +164,8 @@ async fn pay_orders(
             let orders = orders.clone();
             async move { gateway.payer.pay_with_receipts(orders).await }
         };
-        let statuses = server.run_with_current_settings(pay_with_settings).await?;
+        let statuses = (server.run_with_current_settings(pay_with_settings).await)
+            .inspect_err(|_| gateway.metrics.count_unknown_payments(orders.len()))?;
         let gateway = server.get_gateway();
         let deadline = Instant::now() + FETCH_TIMEOUT;
         let results = stream::iter(statuses)

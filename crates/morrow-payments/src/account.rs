@@ -99,6 +99,10 @@ impl Account {
         matches!(self.signer, Signer::External(_))
     }
 
+    pub fn can_sign(&self) -> bool {
+        !matches!(&self.signer, Signer::External(signer) if !signer.is_available())
+    }
+
     pub fn check_account(&self, reference: &Reference) -> Result<(), PolicyViolation> {
         match (self.is_master(), reference.get_account()) {
             (true, None) => Err(PolicyViolation::MissingAccount),

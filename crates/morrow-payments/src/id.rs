@@ -1,14 +1,16 @@
 //! Derives the id of a reference in each slot.
 
 use anyhow::{Result, ensure};
-use morrow_crypto::{Digest, PublicKey, SignedMessage, SigningKey, hash_parts, verify_signature};
+use morrow_crypto::{
+    Digest, PublicKey, Signature, SignedMessage, SigningKey, hash_parts, verify_signature,
+};
 use morrow_types::{MAX_ID_LEAD_MS, Network, TransferId};
 use zeroize::Zeroizing;
 
 use crate::payment::truncate_digest;
 use crate::{ExternalSigner, Reference};
 
-const TAG_KEY_DOMAIN: &[u8] = b"morrow/v1/reference-key";
+pub const TAG_KEY_DOMAIN: &[u8] = b"morrow/v1/reference-key";
 
 /// The 74 bits that all ids of one reference share, as the last ten bytes of the UUID.
 pub type Tag = [u8; 10];
@@ -24,16 +26,7 @@ impl TagKey {
 
     /// Every copy of the key gets the same signature, so no further secret must be shared.
     pub fn from_signer(signer: &dyn ExternalSigner) -> Result<Self> {
-        let (key, message) = (signer.get_public_key(), TAG_KEY_DOMAIN);
-        let signature = signer.sign_message(message)?;
-        ensure!(
-            verify_signature(&SignedMessage {
-                key,
-                signature,
-                message
-            }) && signer.sign_message(message)? == signature,
-            "the signatures of key {key} are invalid or not deterministic, so it cannot derive ids"
-        );
+        let signature = create_tag_signature(signer)?;
         Ok(Self(hash_parts(&[TAG_KEY_DOMAIN, &signature.0]).0.into()))
     }
 
@@ -62,6 +55,22 @@ impl TagKey {
         let digest = hash_parts(&[&*self.0, &[domain], text.as_bytes()]);
         get_tag(&TransferId::new(0, &truncate_digest(digest)))
     }
+}
+
+/// Returns the signature from which the ids of `signer` are derived. It lets its holder test guesses
+/// at a reference. Fails unless the key is an Ed25519 key that signs deterministically.
+pub fn create_tag_signature(signer: &dyn ExternalSigner) -> Result<Signature> {
+    let (key, message) = (signer.get_public_key(), TAG_KEY_DOMAIN);
+    let signature = signer.sign_message(message)?;
+    ensure!(
+        verify_signature(&SignedMessage {
+            key,
+            signature,
+            message
+        }) && signer.sign_message(message)? == signature,
+        "the signatures of key {key} are invalid or not deterministic, so it cannot derive ids"
+    );
+    Ok(signature)
 }
 
 pub fn get_tag(id: &TransferId) -> Tag {

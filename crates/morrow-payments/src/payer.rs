@@ -338,6 +338,8 @@ impl Payer {
     pub fn find_unready_cause(&self) -> Option<UnreadyCause> {
         if self.log.state_file.is_retired() {
             Some(UnreadyCause::KeyRetired)
+        } else if !self.log.state_file.account.can_sign() {
+            Some(UnreadyCause::SignerFailed)
         } else if (self.iter_logs()).any(|log| log.watch_progress().borrow().needs_user()) {
             Some(UnreadyCause::Blocked)
         } else if let Some(cause) =

@@ -1,10 +1,13 @@
 //! The kinds of key that can pay.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use morrow_crypto::{PublicKey, Signature, SigningKey};
 use morrow_types::{Network, Transfer, TransferFields};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use crate::id::TAG_KEY_DOMAIN;
 
 /// Only a `Local` key relates the spellings of a reference. The others compare references exactly.
 #[derive(Clone)]
@@ -27,7 +30,12 @@ pub trait ExternalSigner: Send + Sync {
     /// It can block.
     fn sign_message(&self, message: &[u8]) -> Result<Signature>;
     /// Returns threads on which as many signatures can run at once as the signer supports.
-    fn get_thread_pool(&self) -> &rayon::ThreadPool;
+    fn get_thread_pool(&self) -> &ThreadPool;
+
+    /// Returns false while its signatures fail. It must not block.
+    fn is_available(&self) -> bool {
+        true
+    }
 
     /// Signs `fields`, whose sender must be this key.
     fn sign_transfer(&self, network: &Network, fields: &TransferFields) -> Result<Transfer> {
@@ -39,6 +47,36 @@ pub trait ExternalSigner: Send + Sync {
             })
         })?;
         result.map(|()| transfer)
+    }
+}
+
+/// Opens the state file of an external key without that key, as for a predecessor. It pays nothing.
+pub struct ReadOnlySigner {
+    /// That of the external key.
+    pub public_key: PublicKey,
+    /// The result of [`crate::create_tag_signature`].
+    pub tag_signature: Signature,
+}
+
+impl ExternalSigner for ReadOnlySigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<Signature> {
+        let key = self.public_key;
+        ensure!(
+            message == TAG_KEY_DOMAIN,
+            "key {key} is open only for reading"
+        );
+        Ok(self.tag_signature)
+    }
+
+    fn get_thread_pool(&self) -> &ThreadPool {
+        static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
+            (ThreadPoolBuilder::new().num_threads(1).build()).expect("a thread can be created")
+        });
+        &THREADS
     }
 }
 

@@ -11,6 +11,7 @@ pub enum UnreadyCause {
     NoRecentBlock,
     KeyRetired,
     BeforeCutover,
+    SignerFailed,
 }
 
 impl UnreadyCause {
@@ -25,6 +26,7 @@ impl UnreadyCause {
             Self::TransactionStalled => {
                 "a transaction of the state file is taking long, as on a slow disk"
             }
+            Self::SignerFailed => "the key's token cannot sign; see the log",
             Self::KeyRetired => "the key has been replaced by its successor",
             Self::BeforeCutover => {
                 "the state file of a predecessor key has not reached its cutover"

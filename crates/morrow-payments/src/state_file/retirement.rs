@@ -53,6 +53,15 @@ impl StateFile {
             .await?
     }
 
+    /// Returns the cutover if it has no successor, as after an interrupted rotation.
+    pub async fn find_unfinished_cutover(&self) -> Result<Option<Timestamp>> {
+        self.query(|engine| {
+            let retirement = engine.summary.retirement;
+            Ok((retirement.filter(|it| it.successor.is_none())).map(|it| it.cutover))
+        })
+        .await
+    }
+
     /// Removes a cutover that has no successor.
     pub async fn cancel_cutover(&self) -> Result<()> {
         self.execute(|engine| {

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use morrow_client::Client;
 use morrow_crypto::Digest;
-use morrow_payments::{Payer, PayerConfig, PaymentPolicy, Predecessor, StateFile, Timestamp};
+use morrow_payments::{
+    Payer, PayerConfig, PaymentKey, PaymentPolicy, Predecessor, StateFile, Timestamp,
+};
 use morrow_types::{Genesis, Network};
 
 use super::connection::ConnectionArguments;
@@ -112,7 +114,17 @@ pub async fn open_state_file(
     path: &Path,
     genesis: &Genesis,
 ) -> Result<StateFile> {
-    let state_file = StateFile::open(path, key.open_payment_key()?, &genesis.to_network(), false)?;
+    open_state_file_as(key, key.open_payment_key()?, path, genesis).await
+}
+
+/// Like [`open_state_file`], with `payment_key` in place of the secret of `key`.
+pub async fn open_state_file_as(
+    key: &AccountKey,
+    payment_key: PaymentKey,
+    path: &Path,
+    genesis: &Genesis,
+) -> Result<StateFile> {
+    let state_file = StateFile::open(path, payment_key, &genesis.to_network(), false)?;
     // A snapshot of a running machine has everything by which a new key could be recognized.
     ensure!(
         !genesis.is_production() || state_file.has_network().await?,
@@ -140,7 +152,15 @@ pub async fn apply_cutover(key: &AccountKey, state_file: &StateFile) -> Result<(
                 .record_successor(link.public_key, Timestamp(link.cutover_ms))
                 .await
         }
-        None => Ok(()),
+        None => {
+            if let Some(cutover) = state_file.find_unfinished_cutover().await? {
+                tracing::warn!(
+                    "{} pays nothing from {cutover} on, but has no successor. If `morrow keygen --predecessor` was interrupted, run the same command again, with a later --cutover if that has passed",
+                    key.path.display()
+                );
+            }
+            Ok(())
+        }
     }
 }
 

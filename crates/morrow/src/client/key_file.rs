@@ -5,17 +5,18 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use morrow_crypto::{PublicKey, SigningKey};
+use morrow_crypto::{PublicKey, Signature, SigningKey};
 use morrow_keys::create_secret_file;
 use morrow_node::read_secret_file;
-use morrow_payments::{ExternalSigner, PaymentKey};
+use morrow_payments::{ExternalSigner, PaymentKey, ReadOnlySigner, create_tag_signature};
 use morrow_types::{Address, AddressError, Network, TransferId};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use super::pkcs11::TokenSigner;
+use super::pkcs11::{TOKEN_TIMEOUT, TokenSigner};
 
 const MAX_SEED_FIELD_BYTES: usize = 128;
 
@@ -44,7 +45,9 @@ struct Seed(#[serde(with = "hex")] [u8; 32]);
 impl KeyFile {
     /// Releases up to 0.4.0 refuse version 2, and so cannot pay past a cutover.
     fn get_required_version(&self) -> u32 {
-        if self.rotation.is_empty() && self.secret_key.is_some() {
+        if !self.rotation.tag_signatures.is_empty() {
+            3
+        } else if self.rotation.is_empty() && self.secret_key.is_some() {
             1
         } else {
             2
@@ -57,6 +60,18 @@ impl KeyFile {
 pub struct Rotation {
     pub predecessors: Vec<PredecessorLink>,
     pub successor: Option<SuccessorLink>,
+    /// One for each direct or indirect predecessor in a token, which is then not needed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tag_signatures: Vec<TagSignature>,
+}
+
+/// The result of [`create_tag_signature`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TagSignature {
+    public_key: PublicKey,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
 }
 
 /// A relative path starts at the directory of the successor's key file.
@@ -116,7 +131,7 @@ pub enum Secret {
 impl Secret {
     pub fn from_token(uri: &str) -> Result<Self> {
         Ok(Self::Token {
-            public_key: TokenSigner::open(uri)?.get_public_key(),
+            public_key: TokenSigner::open(uri, TOKEN_TIMEOUT)?.get_public_key(),
             uri: uri.to_owned(),
         })
     }
@@ -127,6 +142,8 @@ pub struct AccountKey {
     pub path: PathBuf,
     pub secret: Secret,
     pub rotation: Rotation,
+    /// Limits each call to the key's token, or to that of a predecessor.
+    pub token_timeout: Duration,
 }
 
 impl AccountKey {
@@ -135,6 +152,7 @@ impl AccountKey {
             path,
             secret,
             rotation: Rotation::default(),
+            token_timeout: TOKEN_TIMEOUT,
         }
     }
 
@@ -143,9 +161,8 @@ impl AccountKey {
             format!("{} is not a key file from `morrow keygen`", path.display())
         })?;
         Ok(Self {
-            path: path.into(),
-            secret,
             rotation,
+            ..Self::new(path.into(), secret)
         })
     }
 
@@ -166,7 +183,7 @@ impl AccountKey {
             Secret::Local(key) => PaymentKey::Local(key.clone()),
             Secret::Master(key) => PaymentKey::Master(key.clone()),
             Secret::Token { uri, public_key } => {
-                let signer = TokenSigner::open(uri)
+                let signer = TokenSigner::open(uri, self.token_timeout)
                     .with_context(|| format!("cannot use the token of {}", self.path.display()))?;
                 ensure!(
                     signer.get_public_key() == *public_key,
@@ -176,6 +193,30 @@ impl AccountKey {
                 PaymentKey::External(Arc::new(signer))
             }
         })
+    }
+
+    /// Returns a key that opens the state file, and never calls a token. It needs the key's token only
+    /// if `tag_signatures` lacks the key, and then verifies the token's signature and adds it.
+    pub fn open_read_only_key(&self, tag_signatures: &mut Vec<TagSignature>) -> Result<PaymentKey> {
+        let public_key = self.get_public_key();
+        let signature = match tag_signatures.iter().find(|it| it.public_key == public_key) {
+            Some(stored) => stored.signature,
+            None => match self.open_payment_key()? {
+                PaymentKey::External(signer) => {
+                    let signature = create_tag_signature(&*signer)?.0;
+                    tag_signatures.push(TagSignature {
+                        public_key,
+                        signature,
+                    });
+                    signature
+                }
+                key => return Ok(key),
+            },
+        };
+        Ok(PaymentKey::External(Arc::new(ReadOnlySigner {
+            public_key,
+            tag_signature: Signature(signature),
+        })))
     }
 
     /// Creates a file that only its owner can read. Fails if it exists.

@@ -88,10 +88,13 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             result => result,
         };
         let client = retry_while_unavailable(connect).await?;
-        let files = arguments
-            .account
-            .open_payer_files(&key, &arguments.connection)
-            .await?;
+        let open_files = async || {
+            (arguments
+                .account
+                .open_payer_files(&key, &arguments.connection))
+            .await
+        };
+        let files = retry_while_unavailable(open_files).await?;
         files
             .state_file
             .start_service(!arguments.no_stored_receipts, arguments.reference_window)

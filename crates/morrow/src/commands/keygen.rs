@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_client::get_unix_ms;
 use morrow_crypto::SigningKey;
 use morrow_payments::{StateFile, Timestamp, defer_suspension};
@@ -61,8 +61,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    arguments.check_paths()?;
-    arguments.check_cutover()?;
+    if ![0, arguments.predecessor.len()].contains(&arguments.predecessor_state.len()) {
+        bail!(UsageError(
+            "pass --predecessor-state once for each --predecessor".to_owned()
+        ));
+    }
     let genesis = arguments
         .genesis
         .as_deref()
@@ -71,15 +74,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let genesis = genesis.as_ref().map(|(genesis, _)| genesis);
     let key = run_async(1, async {
         defer_suspension()?;
-        let mut retiring_keys = Vec::new();
-        let result = arguments.create_key(genesis, &mut retiring_keys).await;
+        let (key, retiring_keys) = match arguments.resume_rotation(genesis).await? {
+            Some(rotation) => rotation,
+            None => arguments.create_key(genesis).await?,
+        };
         for retiring_key in retiring_keys {
-            match &result {
-                Ok(key) => retiring_key.record_successor(key.get_public_key()).await?,
-                Err(_) => retiring_key.cancel_cutover().await?,
-            }
+            (retiring_key.record_successor(&key).await)
+                .context("the replacement is unfinished; run the same command again")?;
         }
-        result
+        Ok(key)
     })?;
     let address = Address(key.get_public_key());
     let mut result = json!({ "public_key": address.0 });
@@ -128,11 +131,6 @@ impl Arguments {
     }
 
     fn check_paths(&self) -> Result<()> {
-        if ![0, self.predecessor.len()].contains(&self.predecessor_state.len()) {
-            bail!(UsageError(
-                "pass --predecessor-state once for each --predecessor".to_owned()
-            ));
-        }
         let state_path = get_state_path(&self.output);
         ensure!(
             !self.output.exists(),
@@ -147,43 +145,88 @@ impl Arguments {
         Ok(())
     }
 
-    /// Adds each predecessor to `retiring_keys` once its cutover is scheduled, also if a later step fails.
+    /// Returns the key at `--output` and its remaining predecessors, if a run with the same
+    /// predecessors was interrupted after it had written that key.
+    async fn resume_rotation(
+        &self,
+        genesis: Option<&Genesis>,
+    ) -> Result<Option<(AccountKey, Vec<RetiringKey>)>> {
+        let (Some(genesis), Ok(key)) = (genesis, AccountKey::read_file(&self.output)) else {
+            return Ok(None);
+        };
+        let expected = (self.predecessor.iter()).map(|path| {
+            AccountKey::read_file(path)
+                .ok()
+                .map(|it| it.get_public_key())
+        });
+        if !expected.eq(key
+            .rotation
+            .predecessors
+            .iter()
+            .map(|it| Some(it.public_key)))
+        {
+            return Ok(None);
+        }
+        let retiring_keys = RetiringKey::open_unfinished(&key, genesis).await?;
+        if retiring_keys.is_empty() {
+            return Ok(None);
+        }
+        // The key has paid nothing, because it refuses a predecessor that does not name it.
+        let state_path = get_state_path(&self.output);
+        if !state_path.try_exists()? {
+            StateFile::create(&state_path, &key.get_public_key())?;
+        }
+        let payment_key = key.open_read_only_key(&mut Vec::new())?;
+        StateFile::open(&state_path, payment_key, &genesis.to_network(), true)?;
+        Ok(Some((key, retiring_keys)))
+    }
+
+    /// Returns the new key, and the predecessors that must still record it. Every check, and every call
+    /// to a token, precedes the first write.
     async fn create_key(
         &self,
         genesis: Option<&Genesis>,
-        retiring_keys: &mut Vec<RetiringKey>,
-    ) -> Result<AccountKey> {
+    ) -> Result<(AccountKey, Vec<RetiringKey>)> {
+        self.check_paths()?;
+        self.check_cutover()?;
         let secret = match &self.pkcs11 {
             Some(uri) => Secret::from_token(uri)?,
             None if self.accounts => Secret::Master(SigningKey::from_seed(rand::random())),
             None => Secret::Local(SigningKey::from_seed(rand::random())),
         };
         let mut key = AccountKey::new(self.output.clone(), secret);
-        if let Some((genesis, earliest)) = genesis.zip(self.cutover) {
-            for (index, path) in self.predecessor.iter().enumerate() {
-                let state_path = self.predecessor_state.get(index);
-                retiring_keys.push(
-                    RetiringKey::schedule_cutover(&key, path, state_path, genesis, earliest)
-                        .await?,
-                );
-                key.rotation
-                    .predecessors
-                    .push(retiring_keys[index].create_link(&self.output)?);
+        let payment_key = key.open_read_only_key(&mut Vec::new())?;
+        let paths = self.predecessor.iter().enumerate().map(|(index, path)| {
+            let state_path = self.predecessor_state.get(index).cloned();
+            (path, state_path.unwrap_or_else(|| get_state_path(path)))
+        });
+        let retiring_keys = match genesis {
+            Some(genesis) => RetiringKey::open_all(&mut key, paths, genesis).await?,
+            None => Vec::new(),
+        };
+        let write_files = async {
+            for (retiring_key, earliest) in retiring_keys.iter().zip(self.cutover.iter().cycle()) {
+                let link = retiring_key
+                    .schedule_cutover(&self.output, *earliest)
+                    .await?;
+                key.rotation.predecessors.push(link);
             }
+            let state_path = get_state_path(&self.output);
+            key.create_file()?;
+            // Nobody has seen the public key yet, and a key file alone would block a second attempt.
+            StateFile::create(&state_path, &key.get_public_key())
+                .inspect_err(|_| drop(std::fs::remove_file(&self.output)))?;
+            if let Some(genesis) = genesis {
+                StateFile::open(&state_path, payment_key, &genesis.to_network(), true)?;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = write_files.await {
+            for retiring_key in retiring_keys {
+                retiring_key.cancel_cutover().await?;
+            }
+            return Err(error);
         }
-        let state_path = get_state_path(&self.output);
-        key.create_file()?;
-        // Nobody has seen the public key yet, and a key file alone would block a second attempt.
-        StateFile::create(&state_path, &key.get_public_key())
-            .inspect_err(|_| drop(std::fs::remove_file(&self.output)))?;
-        if let Some(genesis) = genesis {
-            StateFile::open(
-                &state_path,
-                key.open_payment_key()?,
-                &genesis.to_network(),
-                true,
-            )?;
-        }
-        Ok(key)
+        Ok((key, retiring_keys))
     }
 }

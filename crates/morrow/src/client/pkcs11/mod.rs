@@ -1,148 +1,88 @@
-//! Signs with an Ed25519 key in a PKCS#11 token, through a pool of sessions.
+//! Signs with an Ed25519 key in a PKCS#11 token, and notices when the token fails.
 
+mod token;
 mod uri;
+mod workers;
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
-use cryptoki::error::{Error, RvError};
-use cryptoki::mechanism::Mechanism;
-use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
-use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
-use cryptoki::session::{Session, UserType};
+use anyhow::Result;
 use morrow_crypto::{PublicKey, Signature};
-use morrow_node::read_secret_file;
 use morrow_payments::ExternalSigner;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use token::Token;
 use uri::KeyUri;
+use workers::Workers;
+
+/// The longest wait for one login or signature.
+pub const TOKEN_TIMEOUT: Duration = Duration::from_secs(15);
+/// The time without a signature after which a readiness check starts a test signature.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+const FAILED_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_MESSAGE: &[u8] = b"morrow/v1/token-probe";
 
 pub struct TokenSigner {
-    module: Pkcs11,
-    uri: KeyUri,
+    state: Arc<State>,
     public_key: PublicKey,
-    pool: Mutex<Pool>,
+    /// They wait for the workers, and so never block beyond the timeout.
     threads: ThreadPool,
 }
 
-#[derive(Default)]
-struct Pool {
-    /// Each with the handle of the private key.
-    idle_sessions: Vec<(Session, ObjectHandle)>,
-    /// A few more attempts would lock the token.
-    is_pin_refused: bool,
+struct State {
+    token: Arc<Token>,
+    workers: Workers,
+    health: Mutex<Health>,
+}
+
+struct Health {
+    /// Whether the last signature has failed.
+    has_failed: bool,
+    checked_at: Instant,
+    is_probing: bool,
 }
 
 impl TokenSigner {
-    pub fn open(uri: &str) -> Result<Self> {
+    /// `timeout` applies to the login, and to each signature.
+    pub fn open(uri: &str, timeout: Duration) -> Result<Self> {
         let uri: KeyUri = uri.parse()?;
-        let module = Pkcs11::new(&uri.module_path)
-            .with_context(|| format!("cannot load {}", uri.module_path.display()))?;
-        match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            // A predecessor can be in the same token.
-            Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-            result => result?,
-        }
-        let mut signer = Self {
-            threads: ThreadPoolBuilder::new()
-                .num_threads(uri.session_count)
-                .build()?,
-            module,
-            uri,
-            public_key: PublicKey([0; 32]),
-            pool: Mutex::default(),
+        let threads = (ThreadPoolBuilder::new().num_threads(uri.session_count)).build()?;
+        let workers = Workers::new(uri.session_count, timeout)?;
+        let (token, public_key) = workers.run_call(|| Token::open(uri))?;
+        let state = State {
+            token: Arc::new(token),
+            workers,
+            health: Mutex::new(Health {
+                has_failed: false,
+                checked_at: Instant::now(),
+                is_probing: false,
+            }),
         };
-        let (session, private_key) = signer.take_session()?;
-        check_key_origin(&session, private_key)?;
-        signer.public_key = signer.read_public_key(&session)?;
-        signer
-            .lock_pool()
-            .idle_sessions
-            .push((session, private_key));
-        Ok(signer)
-    }
-
-    fn lock_pool(&self) -> MutexGuard<'_, Pool> {
-        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn take_session(&self) -> Result<(Session, ObjectHandle)> {
-        let (mut pool, label) = (self.lock_pool(), &self.uri.token_label);
-        if let Some(session) = pool.idle_sessions.pop() {
-            return Ok(session);
-        }
-        let describe_refusal =
-            || format!("token {label:?} has refused the PIN; correct it and start again");
-        ensure!(!pool.is_pin_refused, describe_refusal());
-        let mut slots = self.module.get_slots_with_token()?;
-        slots.retain(|slot| {
-            (self.module.get_token_info(*slot)).is_ok_and(|info| self.uri.matches_token(&info))
-        });
-        let [slot] = slots[..] else {
-            bail!(
-                "{} tokens have the label {label:?} and the URI's model, manufacturer and serial, expected 1",
-                slots.len()
-            );
-        };
-        let (session, pin) = (
-            self.module.open_ro_session(slot)?,
-            read_secret_file(&self.uri.pin_path)?,
-        );
-        let pin = str::from_utf8(&pin)?.trim_end_matches(['\r', '\n']);
-        match session.login(UserType::User, Some(&pin.into())) {
-            Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {}
-            Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {
-                pool.is_pin_refused = true;
-                bail!(describe_refusal());
-            }
-            result => result?,
-        }
-        let private_key = self.find_key(&session, ObjectClass::PRIVATE_KEY)?;
-        Ok((session, private_key))
-    }
-
-    fn find_key(&self, session: &Session, class: ObjectClass) -> Result<ObjectHandle> {
-        let mut template = vec![
-            Attribute::Class(class),
-            Attribute::KeyType(KeyType::EC_EDWARDS),
-        ];
-        template.extend(self.uri.object_label.clone().map(Attribute::Label));
-        template.extend(self.uri.object_id.clone().map(Attribute::Id));
-        match &session.find_objects(&template)?[..] {
-            [handle] => Ok(*handle),
-            handles => bail!(
-                "the URI matches {} Edwards keys of class {class}, expected 1",
-                handles.len()
-            ),
-        }
-    }
-
-    fn read_public_key(&self, session: &Session) -> Result<PublicKey> {
-        let handle = self.find_key(session, ObjectClass::PUBLIC_KEY)?;
-        // Tokens return the point with or without a DER header. A first signature verifies the result.
-        match &session.get_attributes(handle, &[AttributeType::EcPoint])?[..] {
-            [Attribute::EcPoint(bytes)] if let Some(point) = bytes.last_chunk() => {
-                Ok(PublicKey(*point))
-            }
-            _ => bail!("the token does not provide the public key"),
-        }
+        Ok(Self {
+            state: Arc::new(state),
+            public_key,
+            threads,
+        })
     }
 }
 
-/// Fails unless the seed of `private_key` has never been outside the token, so that no key file has it.
-fn check_key_origin(session: &Session, private_key: ObjectHandle) -> Result<()> {
-    let types = [AttributeType::Local, AttributeType::NeverExtractable];
-    let attributes = session.get_attributes(private_key, &types)?;
-    for (expected, name) in [
-        (Attribute::Local(true), "CKA_LOCAL"),
-        (Attribute::NeverExtractable(true), "CKA_NEVER_EXTRACTABLE"),
-    ] {
-        ensure!(
-            attributes.contains(&expected),
-            "the key lacks {name}, so a key file can have its seed, and each of them would pay a reference once. Generate a non-extractable key in the token, and name any earlier key file as its --predecessor"
-        );
+impl State {
+    fn lock_health(&self) -> MutexGuard<'_, Health> {
+        self.health.lock().unwrap_or_else(PoisonError::into_inner)
     }
-    Ok(())
+
+    fn sign_message(&self, message: &[u8]) -> Result<Signature> {
+        let (token, message) = (self.token.clone(), message.to_vec());
+        let result = self.workers.run_call(move || token.sign_message(&message));
+        let mut health = self.lock_health();
+        match (&result, health.has_failed) {
+            (Err(error), false) => tracing::warn!(error = format!("{error:#}"), "the token fails"),
+            (Ok(_), true) => tracing::info!("the token signs again"),
+            _ => {}
+        }
+        (health.has_failed, health.checked_at) = (result.is_err(), Instant::now());
+        result
+    }
 }
 
 impl ExternalSigner for TokenSigner {
@@ -151,21 +91,28 @@ impl ExternalSigner for TokenSigner {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Signature> {
-        let (session, private_key) = self.take_session()?;
-        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let result = session.sign(&mechanism, private_key, message);
-        let sessions = &mut self.lock_pool().idle_sessions;
-        // After a restart of the token, the other sessions are invalid too.
-        let bytes = (result.inspect_err(|_| sessions.clear())).context("the token cannot sign")?;
-        sessions.push((session, private_key));
-        Ok(Signature(
-            bytes[..]
-                .try_into()
-                .context("the token's key is not an Ed25519 key")?,
-        ))
+        self.state.sign_message(message)
     }
 
     fn get_thread_pool(&self) -> &ThreadPool {
         &self.threads
+    }
+
+    /// A balancer sends no payment to an unready gateway, so only a test signature can end a failure.
+    fn is_available(&self) -> bool {
+        let mut health = self.state.lock_health();
+        let interval = match health.has_failed {
+            true => FAILED_PROBE_INTERVAL,
+            false => IDLE_PROBE_INTERVAL,
+        };
+        if !health.is_probing && health.checked_at.elapsed() >= interval {
+            health.is_probing = true;
+            let state = self.state.clone();
+            self.threads.spawn(move || {
+                let _ = state.sign_message(PROBE_MESSAGE);
+                state.lock_health().is_probing = false;
+            });
+        }
+        !health.has_failed
     }
 }

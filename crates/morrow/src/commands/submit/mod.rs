@@ -58,7 +58,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let key = arguments.account.read_key()?;
+    let mut key = arguments.account.read_key()?;
+    key.token_timeout = arguments.get_timeout().unwrap_or(key.token_timeout);
     match &arguments.file.file {
         Some(path) => run_async(2, arguments.submit_file(path, key)),
         None => run_async(1, arguments.submit_one(key)),

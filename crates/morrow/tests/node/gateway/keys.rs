@@ -250,3 +250,92 @@ fn key_in_a_token_repeats_no_payment_of_its_own_or_of_its_predecessor() {
     old.assert_paid(&network, 1..=3);
     new.assert_paid(&network, 4..=300);
 }
+
+fn format_rotation(predecessor: &str) -> String {
+    let cutover = Timestamp(get_unix_ms());
+    format!("--genesis genesis.json --predecessor {predecessor}.key --cutover {cutover}")
+}
+
+#[test]
+fn key_that_cannot_sign_gets_no_address_and_retires_no_key() {
+    let network = TestNetwork::initialize(&[]);
+    let (token, old) = (Token::create(&network), Account::generate(&network, "old"));
+    // The label selects the private key of one pair, and the public key of another.
+    token.generate_key("mixed", "--id 01");
+    let tool = format!(
+        "SOFTHSM2_CONF=softhsm.conf pkcs11-tool --module {SOFTHSM_MODULE} --token-label bank --pin 1234"
+    );
+    network.run_script(&format!(
+        "{tool} --keypairgen --key-type EC:edwards25519 --label 'mixed key' --id 02
+         {tool} --delete-object --type pubkey --id 01
+         {tool} --delete-object --type privkey --id 02"
+    ));
+    let uri = token.read_key_uri("mixed").replace(";id=%01", "");
+    let expected = old.read_state();
+    for flags in [String::new(), format_rotation("old")] {
+        let output = token.run_client(&format!("keygen --output new.key --pkcs11 {uri} {flags}"));
+        assert_failure(&output, 1, "are invalid or not deterministic");
+        assert!(output.stdout.is_empty() && !network.directory.path().join("new.key").exists());
+        assert!(old.read_state() == expected);
+    }
+}
+
+#[test]
+fn successors_need_no_token_of_a_predecessor() {
+    let network = TestNetwork::start(&[]);
+    let token = Token::create(&network);
+    let uri = token.generate_key("old", "");
+    let old = token.create_account("old", &format!("keygen --output old.key --pkcs11 {uri}"));
+    let command = old.format_single("r1", 1);
+    let expected = token.run_json(&command)[0]["sequence"].take();
+    token.run_json(&format!(
+        "keygen --output new.key {}",
+        format_rotation("old")
+    ));
+    network.run_script("rm -r tokens");
+    token.run_json(&format!(
+        "keygen --output next.key {}",
+        format_rotation("new")
+    ));
+    for name in ["new.key", "next.key"] {
+        let results = token.run_json(&command.replace("old.key", name));
+        assert_eq!(results[0]["sequence"], expected);
+    }
+}
+
+#[test]
+fn stalled_token_fails_a_payment_at_its_timeout() {
+    let network = TestNetwork::start(&[]);
+    let token = Token::create(&network);
+    let uri = token.generate_key("bank", "");
+    let account = token.create_account("bank", &format!("keygen --output bank.key --pkcs11 {uri}"));
+    // The module blocks when it opens its configuration.
+    network.run_script("rm softhsm.conf; mkfifo softhsm.conf");
+    let output = token.run_client(&(account.format_single("r1", 1) + " --timeout 2"));
+    assert_failure(&output, 1, "the token has not answered within 2s");
+}
+
+#[test]
+fn gateway_is_unready_during_an_outage_of_its_token_and_then_pays_again() {
+    let network = TestNetwork::start(&[]);
+    let token = Token::create(&network);
+    let uri = token.generate_key("bank", "");
+    let account = token.create_account("bank", &format!("keygen --output bank.key --pkcs11 {uri}"));
+    network.run_script("mv tokens absent; mkdir tokens");
+    let gateway = std::thread::scope(|scope| {
+        let start = scope.spawn(|| GatewayProcess::start(&network, &account, ""));
+        network.run_script(
+            "timeout 60 sh -c 'until grep -qs retrying gateway-0.log; do sleep 0.1; done'",
+        );
+        network.run_script("mv -T absent tokens");
+        start.join().unwrap()
+    });
+    gateway.client.pay_until_acknowledged(1..=1);
+    network.run_script("mv tokens absent");
+    (gateway.client).assert_error(PAYMENT, &format_payment(2), 503, "token");
+    (gateway.client).assert_error("GET /readyz", "", 503, "token cannot sign");
+    network.run_script("mv absent tokens");
+    gateway.client.wait_for_status("GET /readyz", 200);
+    gateway.client.pay_until_acknowledged(2..=2);
+    account.assert_paid(&network, 1..=2);
+}

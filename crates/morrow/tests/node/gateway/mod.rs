@@ -65,6 +65,7 @@ impl GatewayProcess {
         let flags = format!("--listen {address} --token-file token {flags}");
         let log_path = token_path.with_file_name(format!("gateway-{port_offset}.log"));
         let mut command = network.create_client_command(&account.format_command("gateway", &flags));
+        command.env("SOFTHSM2_CONF", token_path.with_file_name("softhsm.conf"));
         let mut process = Self {
             child: command
                 .stderr(File::create(&log_path).unwrap())

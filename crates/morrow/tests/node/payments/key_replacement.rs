@@ -1,5 +1,6 @@
 //! `keygen --predecessor` with explicit ids, concurrent runs, symbolic links and `reconcile`.
 
+use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 
 use morrow_client::get_unix_ms;
@@ -10,6 +11,7 @@ use serde_json::json;
 
 use super::sources::{restore_backups, start_with_backups};
 use super::{Account, CREATED, SHORT_LIFETIME};
+use crate::disk_shim::compile_shim;
 use crate::support::{TestNetwork, assert_failure, send_signal, wait_until};
 
 fn format_rotation(old: &Account, delay_ms: i64) -> String {
@@ -183,4 +185,59 @@ fn lost_payment_of_a_replaced_master_key_names_its_account_until_it_is_repaid() 
         lines.len() == 1 && lines[0].contains("\"r1\" of account b"),
         "{output}"
     );
+}
+
+#[test]
+fn more_than_64_predecessors_are_refused_before_any_cutover() {
+    let network = TestNetwork::initialize(&[]);
+    let format_keygen = |name: &str, indexes: std::ops::Range<usize>| {
+        let flags = String::from_iter(indexes.map(|it| format!(" --predecessor {it}.key")));
+        let cutover = Timestamp(get_unix_ms());
+        format!("keygen --output {name}.key --genesis genesis.json --cutover {cutover}{flags}")
+    };
+    for index in 0..64 {
+        Account::generate(&network, &index.to_string());
+    }
+    network.read_output(&format_keygen("64", 0..32));
+    let expected = network.read_file("32.key");
+    let output = network.run_client(&format_keygen("new", 32..65));
+    assert_failure(&output, 1, "more than 64 predecessors");
+    assert_eq!(network.read_file("32.key"), expected);
+    network.read_output(&format_keygen("new", 33..65));
+}
+
+#[test]
+fn rotation_that_is_killed_is_finished_by_the_same_command() {
+    let (network, shim) = (
+        TestNetwork::start(&[]),
+        compile_shim("payments/kill_shim.c"),
+    );
+    let accounts = ["a", "b"].map(|name| Account::generate(&network, &format!("template/{name}")));
+    let payments = accounts.each_ref().map(|it| it.format_single(&it.name, 1));
+    payments.iter().for_each(|it| drop(network.run_json(it)));
+    let flags = format_rotation(&accounts[0], 86_400_000) + " --predecessor template/b.key";
+    let rename_keys = |line: &str| {
+        line.replace("template/a.key", "keys/a.key")
+            .replace("template/b.key", "keys/b.key")
+    };
+    let keygen = rename_keys(&format!("keygen --output keys/new.key {flags}"));
+    for step in (1..).step_by(3) {
+        network.run_script("rm -rf keys; cp -a template keys");
+        let mut command = network.create_client_command(&keygen);
+        command.env("LD_PRELOAD", shim.path().join("shim.so"));
+        let output = command.env("KILL_STEP", step.to_string()).output().unwrap();
+        if output.status.signal().is_none() {
+            assert!(output.status.success() && step > 1, "{output:?}");
+            break;
+        }
+        // It fails if the kill came after the last key file.
+        let output = network.run_client(&keygen);
+        if !output.status.success() {
+            assert_failure(&output, 1, "already exists; nothing was changed");
+        }
+        for (account, payment) in accounts.iter().zip(&payments) {
+            let results = network.run_json(&replace_key_flag(payment, account, "keys/new"));
+            assert_eq!(results[0]["is_recorded"], true, "step {step}");
+        }
+    }
 }
