@@ -69,6 +69,23 @@ pub struct FlowStatus {
     pub is_too_slow: bool,
 }
 
+/// The entries of the tables that peers' messages can grow. The simulator checks each against a limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TableSizes {
+    /// The batches that a report or an echo names.
+    pub statement_count: usize,
+    /// The lane indexes with a tag or a candidate.
+    pub tag_position_count: usize,
+    /// The requested and the guessed batches.
+    pub batch_request_count: usize,
+    /// The erasure-coded batches with a shard.
+    pub assembly_count: usize,
+    /// The rounds of votes.
+    pub round_count: usize,
+    /// The stored proposals.
+    pub proposal_count: usize,
+}
+
 /// Whether a validator takes part in the current epoch. In every other case it follows the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -187,6 +204,9 @@ pub struct Status {
     /// The data budget and its use.
     #[serde(flatten)]
     pub flow: FlowStatus,
+    /// What peers' messages have left in memory.
+    #[serde(skip)]
+    pub table_sizes: TableSizes,
     /// The timer that expires next.
     pub next_timer: Timer,
     /// Time since the current view was entered.

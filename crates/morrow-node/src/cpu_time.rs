@@ -13,6 +13,11 @@ pub fn read_cpu_time() -> Option<Duration> {
     Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()
 }
 
+/// Returns the calling thread's CPU time.
+pub fn read_thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
 /// Returns the mean time for which the hypervisor has kept each of this machine's cores waiting.
 #[cfg(target_os = "linux")]
 pub fn read_steal_time() -> Option<Duration> {

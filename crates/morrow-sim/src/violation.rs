@@ -117,6 +117,8 @@ pub enum Check {
     /// A validator has stored or forwarded over four times the unordered batches that one owner may send,
     /// holds over 256 MiB, or has not expired a lane.
     LaneOverBudget,
+    /// A validator holds more statements, tags, requests, shards, rounds or proposals than its limits allow.
+    TableTooLarge,
     /// After stabilization, a transfer waits for 100Δ and ten blocks in a lane whose whole backlog fits
     /// its base window.
     LaneStarved,
@@ -198,6 +200,7 @@ impl Check {
             | Self::ChangeNotActivated
             | Self::OversizedMessage
             | Self::LaneOverBudget
+            | Self::TableTooLarge
             | Self::LaneStarved
             | Self::HonestBatchRefused
             | Self::HonestShardRefused

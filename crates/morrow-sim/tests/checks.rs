@@ -135,6 +135,7 @@ fn select_weakening(check: Check, seed: u64) -> (Weakening, Scenario) {
                 ..read_scenario("forks-on-slow-links")
             },
         ),
+        Check::TableTooLarge => (UnboundedLanes, generate("flood-statements", 7, 12)),
         Check::LaneStarved => (SharedLanePool, generate("echo-amplification", 7, 30)),
         Check::HonestBatchRefused => (SmallReceiverWindow, read_scenario("large-batches")),
         Check::HonestShardRefused => {

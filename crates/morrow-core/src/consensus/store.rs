@@ -112,6 +112,10 @@ impl ViewStore {
         self.finalized.0
     }
 
+    pub fn count_proposals(&self) -> usize {
+        self.proposals.len()
+    }
+
     pub fn iter_certificates(
         &self,
         views: RangeInclusive<View>,

@@ -72,7 +72,7 @@ impl LaneLimits {
 
     /// Returns how many statements of one peer about unknown batches are kept. An honest peer may be
     /// the only one that reports the batches of f hostile lanes.
-    pub(crate) fn get_max_named_count(&self, network: &Network) -> usize {
+    pub fn get_max_named_count(&self, network: &Network) -> usize {
         (network.validator_count * self.unordered_count / 2).max(MIN_NAMED_COUNT)
     }
 

@@ -140,7 +140,13 @@ impl TagTable {
             .unwrap_or_default()
     }
 
+    pub fn count_positions(&self) -> usize {
+        self.positions.iter().map(TailMap::len).sum()
+    }
+
     /// Drops every tag of the `restarted` peers, which may no longer hold those batches.
+    ///
+    /// That renews their limit, so it also frees the positions that only their tags have kept.
     pub fn withdraw_tags(&mut self, restarted: ValidatorSet) {
         for position in self.positions.iter_mut().flat_map(TailMap::values_mut) {
             position.senders = position.senders.subtract(restarted);
@@ -151,8 +157,22 @@ impl TagTable {
                 candidate.senders = candidate.senders.subtract(restarted);
             }
         }
+        for positions in &mut self.positions {
+            positions.retain(|_, it| !it.unmatched.is_empty() || !it.candidates.is_empty());
+        }
         for sender in restarted.iter() {
             self.unmatched_counts[sender.as_usize()] = 0;
+        }
+    }
+
+    /// Drops the positions of all lanes up to `expired_index`.
+    pub fn expire_positions(&mut self, expired_index: u64) {
+        for positions in &mut self.positions {
+            for position in positions.remove_below(&(expired_index + 1)).into_values() {
+                for (sender, _) in position.unmatched {
+                    self.unmatched_counts[sender.as_usize()] -= 1;
+                }
+            }
         }
     }
 
@@ -221,6 +241,32 @@ mod tests {
         assert!(table.get_senders(&id).is_empty());
         table.record_tag(PEER, (PEER, 5), compute_tag(&id), &mut matches);
         assert_eq!(matches, [id, id]);
+    }
+
+    #[test]
+    fn each_restart_frees_the_positions_whose_limit_it_renews() {
+        let (mut table, mut matches) = (TagTable::new(1, 8), Vec::new());
+        for index in 0..1000 {
+            if index % 100 == 0 {
+                table.withdraw_tags(ValidatorSet::from_iter([PEER]));
+            }
+            table.record_tag(PEER, (PEER, index), 0, &mut matches);
+        }
+        assert_eq!(table.count_positions(), 8);
+    }
+
+    #[test]
+    fn expiry_frees_candidates_and_the_limit_of_unmatched_tags() {
+        let (mut table, mut matches) = (TagTable::new(1, 8), Vec::new());
+        table.add_candidate(&create_fork(0));
+        for index in [4, 6] {
+            table.record_tag(PEER, (PEER, index), 0, &mut matches);
+        }
+        for (expired_index, expected_count) in [(5, 1), (6, 0)] {
+            table.expire_positions(expired_index);
+            assert_eq!(table.count_positions(), expected_count);
+            assert_eq!(table.unmatched_counts, [expected_count]);
+        }
     }
 
     #[test]

@@ -48,6 +48,18 @@ impl<K: Ord, V> TailMap<K, V> {
         (self.rest.iter()).chain(self.tail.iter().map(|(key, value)| (key, value)))
     }
 
+    pub fn len(&self) -> usize {
+        self.rest.len() + usize::from(self.tail.is_some())
+    }
+
+    /// Removes and returns the entries below `key`, without visiting the others.
+    pub fn remove_below(&mut self, key: &K) -> BTreeMap<K, V> {
+        let kept = self.rest.split_off(key);
+        let mut removed = std::mem::replace(&mut self.rest, kept);
+        removed.extend(self.tail.take_if(|(tail_key, _)| *tail_key < *key));
+        removed
+    }
+
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
         (self.rest.values_mut()).chain(self.tail.iter_mut().map(|(_, value)| value))
     }

@@ -9,7 +9,7 @@ use morrow_types::Subject;
 use super::state::Validator;
 use crate::health::DUPLICATE_INSTANCE_REPORT_PERIOD;
 use crate::io::Now;
-use crate::status::{FlowStatus, Participation, PeerStatus, Status};
+use crate::status::{FlowStatus, Participation, PeerStatus, Status, TableSizes};
 
 impl Validator {
     /// Returns a snapshot. The epoch manager adds what it knows about changes.
@@ -104,6 +104,11 @@ impl Validator {
                 retained_bytes: self.lanes.get_retained_bytes(),
                 is_work_divided: self.lanes.is_work_divided(),
                 is_too_slow: self.pacemaker.is_too_slow(io),
+            },
+            table_sizes: TableSizes {
+                round_count: self.tally.count_rounds(),
+                proposal_count: self.consensus.store.count_proposals(),
+                ..self.lanes.get_table_sizes()
             },
             next_timer: io.get_next_timer().1,
             view_duration_ms: get_age_ms(self.pacemaker.get_entered_at()),

@@ -185,6 +185,7 @@ impl Starter<'_> {
             event_recorder: EventRecorder::new(metrics.clone(), setup.network, recorder),
             snapshot,
             timer_lateness_seconds: metrics.timer_lateness_seconds.clone(),
+            tick_limiter: Default::default(),
             turn_seconds: metrics.turn_seconds.clone(),
         };
         let node = RunningNode {

@@ -7,6 +7,7 @@ use morrow_core::{LaneLimits, Status, Ticket};
 use morrow_types::{Batch, BatchId, Fragment, Height, Network, View};
 
 use crate::check::Violations;
+use crate::check::table_sizes::check_table_sizes;
 use crate::resources::count_held_bytes;
 use crate::time::{MILLISECOND, Micros, SECOND, to_milliseconds};
 use crate::violation::Check;
@@ -59,6 +60,7 @@ impl BudgetChecker {
 
     /// Checks invariant 2.
     pub fn check_costs(&mut self, now: Micros, status: &Status, violations: &mut Violations) {
+        check_table_sizes(now, &self.network, (status, self.durable_view), violations);
         let mut report_cause = |cause: String| {
             violations.add(
                 now,
