@@ -1,6 +1,6 @@
 # Receipts stopped under saturated lanes
 
-This bug is open, and has not been reproduced.
+It was later reproduced with 150 processes, and [fixed](feigned-restarts-leak-tag-positions.md). The guesses below were wrong: the cause is older than the four commits.
 
 ## What happened
 

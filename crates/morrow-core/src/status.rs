@@ -8,6 +8,7 @@ use morrow_types::{HealthClaim, Height, MemberId, Offense, View};
 use serde::Serialize;
 
 use crate::flow::LaneCredit;
+use crate::io::TableSizes;
 use crate::io::Timer;
 use crate::pacemaker::Mode;
 use crate::voting::VotingState;
@@ -67,23 +68,6 @@ pub struct FlowStatus {
     pub is_work_divided: bool,
     /// Whether final blocks take so long to become durable that the load exceeds the capacity.
     pub is_too_slow: bool,
-}
-
-/// The entries of the tables that peers' messages can grow. The simulator checks each against a limit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TableSizes {
-    /// The batches that a report or an echo names.
-    pub statement_count: usize,
-    /// The lane indexes with a tag or a candidate.
-    pub tag_position_count: usize,
-    /// The requested and the guessed batches.
-    pub batch_request_count: usize,
-    /// The erasure-coded batches with a shard.
-    pub assembly_count: usize,
-    /// The rounds of votes.
-    pub round_count: usize,
-    /// The stored proposals.
-    pub proposal_count: usize,
 }
 
 /// Whether a validator takes part in the current epoch. In every other case it follows the log.

@@ -9,7 +9,8 @@ use morrow_types::Subject;
 use super::state::Validator;
 use crate::health::DUPLICATE_INSTANCE_REPORT_PERIOD;
 use crate::io::Now;
-use crate::status::{FlowStatus, Participation, PeerStatus, Status, TableSizes};
+use crate::io::TableSizes;
+use crate::status::{FlowStatus, Participation, PeerStatus, Status};
 
 impl Validator {
     /// Returns a snapshot. The epoch manager adds what it knows about changes.
