@@ -4,24 +4,23 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use morrow_service::sockets::select_congestion_control;
 use morrow_types::{MAX_MEMBER_IDS, MemberId};
-use rand::seq::IteratorRandom;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 use crate::lock::Mutex;
 
-/// The address to dial for each member. Open connections are authenticated, and outlast a change.
+/// The addresses to dial for each member. Open connections are authenticated, and outlast a change.
 #[derive(Clone)]
 pub struct PeerAddresses {
-    /// By member id. An empty address is not dialed.
-    selected: Vec<watch::Sender<String>>,
+    /// By member id.
+    selected: Vec<watch::Sender<Vec<String>>>,
     sources: Arc<Mutex<AddressSources>>,
 }
 
-/// In order of precedence.
+/// A record and `peer.addresses` can each be outdated, so both are dialed. A card is the last resort.
 #[derive(Default)]
 struct AddressSources {
     records: BTreeMap<MemberId, String>,
@@ -59,28 +58,24 @@ impl PeerAddresses {
         let mut sources = self.sources.lock();
         edit(&mut sources);
         for (id, sender) in (0..).map(MemberId).zip(&self.selected) {
-            let address = (sources.records.get(&id))
-                .or(sources
-                    .configured
-                    .get(id.as_usize())
-                    .filter(|it| !it.is_empty()))
-                .or(sources.cards.get(&id))
-                .map_or("", String::as_str);
-            if *sender.borrow() != address {
-                sender.send_replace(address.to_owned());
+            let known = [
+                sources.records.get(&id),
+                sources.configured.get(id.as_usize()),
+            ];
+            let mut addresses = Vec::from_iter(known.into_iter().flatten().cloned());
+            addresses.retain(|address| !address.is_empty());
+            addresses.dedup();
+            if addresses.is_empty() {
+                addresses.extend(sources.cards.get(&id).filter(|it| !it.is_empty()).cloned());
+            }
+            if *sender.borrow() != addresses {
+                sender.send_replace(addresses);
             }
         }
     }
 
-    pub(super) fn subscribe_to_address(&self, peer: MemberId) -> watch::Receiver<String> {
+    pub(super) fn subscribe_to_addresses(&self, peer: MemberId) -> watch::Receiver<Vec<String>> {
         self.selected[peer.as_usize()].subscribe()
-    }
-
-    /// Makes one attempt. A name's address is drawn at random, so repeated attempts try them all.
-    pub(super) async fn connect_socket(&self, peer: MemberId) -> Result<TcpStream> {
-        let name = self.selected[peer.as_usize()].borrow().clone();
-        let address = lookup_host(&name).await?.choose(&mut rand::rng());
-        open_socket(address.with_context(|| format!("{name} has no address"))?).await
     }
 }
 

@@ -2,7 +2,7 @@
 //! at once, and a wrong address on one side is harmless.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use morrow_types::{Channel, MAX_MEMBER_IDS, MemberId};
@@ -15,12 +15,12 @@ use super::addresses::PeerAddresses;
 use super::backoff::FlapBackoff;
 use super::dialer::{DelayBoundSource, Dialer};
 use super::handle::MeshHandle;
-use super::handshake::{Connection, Handshaker, Inbound};
+use super::handshake::{Connection, Handshaker, Inbound, Purpose};
 use super::link::Link;
 use super::liveness::scale_timeout;
 use super::path::Route;
-use super::registry::Registry;
-use super::relay::RelayServer;
+use super::registry::{Candidate, Registry};
+use super::relay::{AuthenticatedAddress, RelayServer};
 use crate::descriptors::get_max_tunnels;
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connections};
 use crate::metrics::{Metrics, RelayMetrics};
@@ -28,6 +28,10 @@ use crate::metrics::{Metrics, RelayMetrics};
 /// The backoff for a peer that completes TLS and then refuses or closes the connection.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After two failures of a direct bulk link within this time, a tunnel is tried first.
+const BULK_FAILURE_MEMORY: Duration = Duration::from_secs(120);
+/// How long the direct dial then waits for that tunnel.
+const BULK_TUNNEL_TIME: Duration = Duration::from_secs(2);
 
 pub struct ConnectorSetup {
     pub handshaker: Handshaker,
@@ -43,7 +47,9 @@ pub struct Connector {
     pub(super) registry: Arc<Registry>,
     meshes: [MeshHandle; 2],
     get_delay_bound: Box<DelayBoundSource>,
-    pub(super) addresses: PeerAddresses,
+    addresses: PeerAddresses,
+    /// By member id.
+    pub(super) authenticated_addresses: Vec<AuthenticatedAddress>,
     pub(super) relay_server: RelayServer,
     /// Limits the descriptors of the own requests for tunnels.
     pub(super) tunnel_attempts: Semaphore,
@@ -65,6 +71,7 @@ impl Connector {
             meshes: setup.meshes,
             get_delay_bound: setup.get_delay_bound,
             addresses: addresses.clone(),
+            authenticated_addresses: (0..MAX_MEMBER_IDS).map(|_| Default::default()).collect(),
             relay_server: RelayServer::new(get_max_tunnels()),
             tunnel_attempts: Semaphore::new(get_max_tunnels()),
             metrics: metrics.get_relay_metrics(),
@@ -85,23 +92,24 @@ impl Connector {
     }
 
     async fn follow_address(self: Arc<Self>, peer: MemberId) {
-        let mut receiver = self.addresses.subscribe_to_address(peer);
+        let mut receiver = self.addresses.subscribe_to_addresses(peer);
         loop {
-            let address = receiver.borrow_and_update().clone();
+            let names = receiver.borrow_and_update().clone();
             tokio::select! {
                 // Most ids are unused, so the large future is allocated only when it is polled.
-                () = async { Box::pin(self.follow_admission(peer, &address)).await }, if !address.is_empty() => {}
+                () = async { Box::pin(self.follow_admission(peer, &names)).await }, if !names.is_empty() => {}
                 _ = receiver.changed() => {}
             }
         }
     }
 
-    async fn follow_admission(&self, peer: MemberId, address: &str) {
+    async fn follow_admission(&self, peer: MemberId, names: &[String]) {
         let roster = &self.handshaker.roster;
         loop {
             roster.wait_until_admitted(peer, true).await;
             tokio::select! {
-                () = self.maintain_peer(peer, address) => {}
+                () = self.maintain_peer(peer, names) => {}
+                () = self.authenticate_address(peer, names) => {}
                 () = self.maintain_tunnel(peer, Channel::Control) => {}
                 () = self.maintain_tunnel(peer, Channel::Bulk) => {}
                 () = roster.wait_until_admitted(peer, false) => {}
@@ -109,17 +117,46 @@ impl Connector {
         }
     }
 
+    pub(super) fn create_dialer(
+        &self,
+        peer: MemberId,
+        names: &[String],
+        purpose: Purpose,
+    ) -> Dialer<'_> {
+        Dialer::new(
+            &self.handshaker,
+            peer,
+            names,
+            purpose,
+            &*self.get_delay_bound,
+        )
+    }
+
     /// Dials `peer` directly while a channel is closed or relayed.
-    async fn maintain_peer(&self, peer: MemberId, address: &str) {
+    async fn maintain_peer(&self, peer: MemberId, names: &[String]) {
         let mut retry_delay = MIN_RETRY_DELAY;
-        let mut dialer = Dialer::new(&self.handshaker, peer, address, &*self.get_delay_bound);
-        let mut backoff = FlapBackoff::default();
+        let mut dialer = self.create_dialer(peer, names, Purpose::Link(Route::Direct));
+        let (mut backoff, mut bulk_failed_at) = (FlapBackoff::default(), None::<Instant>);
         loop {
-            if self.registry.get_links(peer).are_direct() {
+            let was_direct = self.registry.get_links(peer).are_direct();
+            if was_direct {
                 retry_delay = MIN_RETRY_DELAY;
                 dialer.clear_failures();
             }
             (self.registry.wait_until(peer, |links| !links.are_direct())).await;
+            // A path that loses only large packets carries votes and handshakes, but no batch.
+            if was_direct && self.registry.get_links(peer).has_lost_only_bulk() {
+                let previous_time = bulk_failed_at.replace(Instant::now());
+                if previous_time.is_some_and(|time| time.elapsed() < BULK_FAILURE_MEMORY)
+                    && !self.registry.list_relays(peer).is_empty()
+                {
+                    let tunnel = self
+                        .registry
+                        .wait_until(peer, |links| !links.has_lost_only_bulk());
+                    let limit = scale_timeout(BULK_TUNNEL_TIME, (self.get_delay_bound)());
+                    let _ = timeout(limit, tunnel).await;
+                }
+            }
             // A path that passes handshakes and then fails must not keep displacing a working tunnel.
             if self.registry.get_links(peer).has_working_tunnel() {
                 let failure = self
@@ -131,7 +168,7 @@ impl Connector {
             for channel in [Channel::Control, Channel::Bulk] {
                 if let Err(error) = self.restore_channel(&mut dialer, peer, channel).await {
                     dialer.record_failure(&error);
-                    self.request_departure_notice(peer, address).await;
+                    self.request_departure_notice(peer, names).await;
                 }
             }
             sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -162,27 +199,33 @@ impl Connector {
         channel: Channel,
         route: Route,
     ) -> Result<()> {
+        let started_at = Instant::now();
         let handshake = self.handshaker.open_channel(stream, peer, channel, route);
-        self.attach(self.apply_timeout(handshake).await?)
+        self.attach(self.apply_timeout(handshake).await?, started_at)
     }
 
-    async fn request_departure_notice(&self, peer: MemberId, address: &str) {
-        if let Some(departures) = &self.handshaker.departures
-            && let Err(error) = self
-                .apply_timeout(departures.request_notice(peer, address))
+    async fn request_departure_notice(&self, peer: MemberId, names: &[String]) {
+        let Some(departures) = &self.handshaker.departures else {
+            return;
+        };
+        for name in names {
+            if let Err(error) = self
+                .apply_timeout(departures.request_notice(peer, name))
                 .await
-        {
-            tracing::debug!(%peer, "received no departure notice: {error:#}");
+            {
+                tracing::debug!(%peer, "received no departure notice: {error:#}");
+            }
         }
     }
 
     async fn accept_peer(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+        let started_at = Instant::now();
         let mesh_turn = self.meshes[Channel::Control as usize].wait_for_turn();
         match self
             .apply_timeout(self.handshaker.accept(socket, mesh_turn))
             .await?
         {
-            Inbound::Link(connection) => self.attach(connection)?,
+            Inbound::Link(connection) => self.attach(connection, started_at)?,
             Inbound::Tunnel(requester) => self.spawn_tunnel(requester),
         }
         Ok(())
@@ -196,13 +239,17 @@ impl Connector {
         (timeout(limit, handshake).await).context("the handshake timed out")?
     }
 
-    fn attach(&self, connection: Connection) -> Result<()> {
+    fn attach(&self, connection: Connection, started_at: Instant) -> Result<()> {
         let Connection { peer, channel, .. } = connection;
-        let (incarnation, is_preferred) = (connection.incarnation, connection.is_preferred);
+        let candidate = Candidate {
+            incarnation: connection.incarnation,
+            route: connection.route,
+            is_preferred: connection.is_preferred,
+            started_at,
+            delay_bound: (self.get_delay_bound)(),
+        };
         (self.registry).record_identity(peer, connection.admission.sender.identity);
-        let registration =
-            (self.registry).register(peer, channel, incarnation, connection.route, is_preferred);
-        if let Some(registration) = registration {
+        if let Some(registration) = self.registry.register(peer, channel, candidate) {
             if let Route::Relayed(relay) = connection.route {
                 tracing::debug!(%peer, %relay, ?channel, "connected through a relay");
             }

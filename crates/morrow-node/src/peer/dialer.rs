@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_all};
 use morrow_types::MemberId;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -21,7 +21,6 @@ use super::Handshaker;
 use super::addresses::open_socket;
 use super::handshake::Purpose;
 use super::liveness::scale_timeout;
-use super::path::Route;
 use super::resolver::Resolver;
 use crate::listener::HANDSHAKE_TIMEOUT;
 
@@ -43,7 +42,9 @@ pub struct Dialer<'a> {
     handshaker: &'a Handshaker,
     peer: MemberId,
     get_delay_bound: &'a DelayBoundSource,
-    resolver: Resolver,
+    purpose: Purpose,
+    /// One for each `HOST:PORT` of the peer.
+    resolvers: Vec<Resolver>,
     /// The address of the latest success, which is tried first.
     preferred_address: Option<SocketAddr>,
     /// Counts attempts, to take the addresses in turn.
@@ -63,14 +64,19 @@ impl<'a> Dialer<'a> {
     pub fn new(
         handshaker: &'a Handshaker,
         peer: MemberId,
-        address: &str,
+        names: &[String],
+        purpose: Purpose,
         get_delay_bound: &'a DelayBoundSource,
     ) -> Self {
+        let mut resolvers = Vec::from_iter(names.iter().map(|name| Resolver::new(name)));
+        // The name server may be down by the time of the first dial.
+        resolvers.iter_mut().for_each(Resolver::start_lookup);
         Self {
             handshaker,
             peer,
             get_delay_bound,
-            resolver: Resolver::new(address),
+            purpose,
+            resolvers,
             preferred_address: None,
             next_index: 0,
             next_warning_at: None,
@@ -81,7 +87,7 @@ impl<'a> Dialer<'a> {
     pub async fn open_stream(&mut self) -> TlsStream<TcpStream> {
         let (mut attempts, mut next_attempt_at) = (Vec::new(), Instant::now());
         loop {
-            let had_address = !self.resolver.get_addresses().is_empty();
+            let had_address = !self.list_addresses().is_empty();
             tokio::select! {
                 biased;
                 (address, result) = finish_attempt(&mut attempts) => match result {
@@ -91,16 +97,16 @@ impl<'a> Dialer<'a> {
                     }
                     Err(error) => self.record_failure(&error.context(address)),
                 },
-                result = self.resolver.finish_lookup() => match result {
+                result = finish_lookup(&mut self.resolvers) => match result {
                     Ok(()) if had_address => {}
                     Ok(()) => next_attempt_at = Instant::now(),
                     Err(error) => self.record_failure(&error),
                 },
                 () = sleep_until(next_attempt_at) => {
-                    if !had_address && self.resolver.is_lookup_overdue() {
+                    if !had_address && self.resolvers.iter().any(Resolver::is_lookup_overdue) {
                         self.record_failure(&anyhow!("the name lookup has not finished"));
                     }
-                    self.resolver.start_lookup();
+                    self.resolvers.iter_mut().for_each(Resolver::start_lookup);
                     self.start_attempt(&mut attempts);
                     next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
                 }
@@ -113,7 +119,8 @@ impl<'a> Dialer<'a> {
         self.preferred_address = None;
         let now = Instant::now();
         if now >= *self.next_warning_at.get_or_insert(now + WARNING_DELAY) {
-            let (address, error) = (self.resolver.get_name(), format!("{error:#}"));
+            let names = Vec::from_iter(self.resolvers.iter().map(Resolver::get_name));
+            let (address, error) = (names.join(", "), format!("{error:#}"));
             tracing::warn!(peer = %self.peer, address, error, "cannot connect to peer");
             self.next_warning_at = Some(now + WARNING_INTERVAL);
         }
@@ -123,8 +130,13 @@ impl<'a> Dialer<'a> {
         self.next_warning_at = None;
     }
 
+    fn list_addresses(&self) -> Vec<SocketAddr> {
+        let addresses = self.resolvers.iter().flat_map(Resolver::get_addresses);
+        addresses.copied().collect()
+    }
+
     fn select_address(&mut self, attempts: &[Attempt<'_>]) -> Option<SocketAddr> {
-        let addresses = self.resolver.get_addresses();
+        let addresses = self.list_addresses();
         let interval = scale_timeout(HANDSHAKE_ATTEMPT_INTERVAL, (self.get_delay_bound)());
         let is_in_handshake = |address: &SocketAddr| {
             attempts.iter().any(|attempt| {
@@ -149,8 +161,8 @@ impl<'a> Dialer<'a> {
         if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
             attempts.remove(1);
         }
-        let (handshaker, peer, delay_bound) =
-            (self.handshaker, self.peer, (self.get_delay_bound)());
+        let (handshaker, peer, purpose) = (self.handshaker, self.peer, self.purpose);
+        let delay_bound = (self.get_delay_bound)();
         let is_accepted = Arc::new(AtomicBool::new(false));
         attempts.push(Attempt {
             address,
@@ -162,15 +174,18 @@ impl<'a> Dialer<'a> {
                     .with_context(|| format!("no answer within {limit:?}"))??;
                 is_accepted.store(true, Ordering::Relaxed);
                 let limit = scale_timeout(HANDSHAKE_TIMEOUT, delay_bound);
-                let result = timeout(
-                    limit,
-                    handshaker.authenticate_peer(socket, peer, Purpose::Link(Route::Direct)),
-                )
-                .await;
+                let result =
+                    timeout(limit, handshaker.authenticate_peer(socket, peer, purpose)).await;
                 result.context("the handshake timed out")?
             }),
         });
     }
+}
+
+/// Waits until a lookup of one of `resolvers` ends. It is safe to cancel.
+async fn finish_lookup(resolvers: &mut [Resolver]) -> Result<()> {
+    let lookups = resolvers.iter_mut().map(|it| it.finish_lookup().boxed());
+    select_all(lookups).await.0
 }
 
 /// Waits until one of `attempts` ends, and removes it without changing the order of the others.

@@ -9,11 +9,24 @@ use morrow_crypto::PublicKey;
 use morrow_types::{Channel, MemberId, ValidatorSet};
 use tokio::sync::watch;
 
+use super::liveness::scale_timeout;
 use super::path::{PathStatus, Route};
 
-/// Two connections that complete within this time are treated as a simultaneous dial. After it,
-/// a new connection means that the peer has lost the old one.
+/// Two connections that complete within this time, or a few message delays, are treated as a
+/// simultaneous dial. After it, a new connection means that the peer has lost the old one.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(1);
+
+/// A connection whose handshake has ended.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub incarnation: u64,
+    pub route: Route,
+    pub is_preferred: bool,
+    /// A time after which the peer's process has taken part in the handshake.
+    pub started_at: Instant,
+    /// Δ of the current epoch.
+    pub delay_bound: Duration,
+}
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -56,7 +69,13 @@ impl PeerLinks {
     }
 
     pub(super) fn has_working_tunnel(&self) -> bool {
-        self.get_relay(Channel::Control).is_some() && self.get_delay(Channel::Control).is_none()
+        let is_working =
+            |channel| self.get_relay(channel).is_some() && self.get_delay(channel).is_none();
+        is_working(Channel::Control) || (self.is_neighbor() && is_working(Channel::Bulk))
+    }
+
+    pub(super) fn has_lost_only_bulk(&self) -> bool {
+        self.is_neighbor() && self.get_route(Channel::Bulk).is_none()
     }
 
     /// The bulk channel follows the control channel, whose probes find a bad path sooner.
@@ -88,7 +107,8 @@ struct PeerState {
     links: PeerLinks,
     identity: Option<PublicKey>,
     incarnation: Option<u64>,
-    previous_incarnation: Option<u64>,
+    /// With the time at which `incarnation` replaced it.
+    previous_incarnation: Option<(u64, Instant)>,
     duplicate_instance_seen_at: Option<Instant>,
     is_duplicate_instance_logged: bool,
 }
@@ -134,25 +154,28 @@ impl Registry {
         &self,
         peer: MemberId,
         channel: Channel,
-        incarnation: u64,
-        route: Route,
-        is_preferred: bool,
+        candidate: Candidate,
     ) -> Option<Registration> {
+        let incarnation = candidate.incarnation;
         let entry = Entry {
             id: self.next_id.fetch_add(1, Ordering::Relaxed),
             created_at: Instant::now(),
             incarnation,
-            route,
-            is_preferred,
+            route: candidate.route,
+            is_preferred: candidate.is_preferred,
             status: PathStatus::default(),
         };
         let state = &self.peers[peer.as_usize()];
         let is_accepted = state.send_if_modified(|state| {
+            if state.is_replaced(&candidate) {
+                return false;
+            }
             if state.record_incarnation(incarnation) {
                 tracing::error!(%peer, "two processes use the key of this peer");
             }
             let slot = &mut state.links.0[channel as usize];
-            let is_accepted = !slot.is_some_and(|existing| existing.outranks(&entry));
+            let is_accepted =
+                !slot.is_some_and(|existing| existing.outranks(&entry, candidate.delay_bound));
             if is_accepted {
                 *slot = Some(entry);
             }
@@ -232,22 +255,38 @@ impl Registry {
 }
 
 impl Entry {
-    fn outranks(&self, newer: &Self) -> bool {
+    fn outranks(&self, newer: &Self, delay_bound: Duration) -> bool {
+        // A tunnel takes several times as long to open as a direct connection, and replaces a slow one.
+        let is_same_kind = (self.route == Route::Direct) == (newer.route == Route::Direct);
+        let window = if is_same_kind {
+            scale_timeout(SIMULTANEOUS_DIAL_WINDOW, delay_bound)
+        } else {
+            SIMULTANEOUS_DIAL_WINDOW
+        };
         let get_rank = |entry: &Self| (entry.route == Route::Direct, entry.is_preferred);
         get_rank(self) > get_rank(newer)
             && self.incarnation == newer.incarnation
-            && newer.created_at - self.created_at < SIMULTANEOUS_DIAL_WINDOW
+            && newer.created_at - self.created_at < window
     }
 }
 
 impl PeerState {
+    /// Returns whether the process of `candidate` may have ended during a delayed handshake.
+    fn is_replaced(&self, candidate: &Candidate) -> bool {
+        self.previous_incarnation
+            .is_some_and(|(incarnation, replaced_at)| {
+                incarnation == candidate.incarnation && candidate.started_at < replaced_at
+            })
+    }
+
     /// Returns true the first time that an incarnation returns, which no restart can cause.
     fn record_incarnation(&mut self, incarnation: u64) -> bool {
         if self.incarnation == Some(incarnation) {
             return false;
         }
-        let has_returned = self.previous_incarnation == Some(incarnation);
-        self.previous_incarnation = self.incarnation.replace(incarnation);
+        let has_returned = (self.previous_incarnation).is_some_and(|(it, _)| it == incarnation);
+        self.previous_incarnation =
+            (self.incarnation.replace(incarnation)).zip(Some(Instant::now()));
         self.duplicate_instance_seen_at = has_returned.then(Instant::now);
         has_returned && !std::mem::replace(&mut self.is_duplicate_instance_logged, true)
     }
@@ -280,6 +319,19 @@ impl Drop for Registration {
 }
 
 #[cfg(test)]
+impl Candidate {
+    pub(super) fn new_direct(incarnation: u64, is_preferred: bool) -> Self {
+        Self {
+            incarnation,
+            route: Route::Direct,
+            is_preferred,
+            started_at: Instant::now(),
+            delay_bound: Duration::from_millis(100),
+        }
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
@@ -291,7 +343,11 @@ mod tests {
         for number in [1, 2, 1] {
             registry.record_identity(PEER, PublicKey([number; 32]));
             registry
-                .register(PEER, Channel::Control, number.into(), Route::Direct, true)
+                .register(
+                    PEER,
+                    Channel::Control,
+                    Candidate::new_direct(number.into(), true),
+                )
                 .unwrap();
         }
         assert!(!registry.has_duplicate_instance(PEER));
@@ -300,18 +356,18 @@ mod tests {
     #[test]
     fn simultaneous_dial_keeps_the_preferred_connection_in_either_order() {
         let registry = Registry::new(2);
-        let _bulk = registry.register(PEER, Channel::Bulk, 7, Route::Direct, true);
+        let _bulk = registry.register(PEER, Channel::Bulk, Candidate::new_direct(7, true));
         let other = registry
-            .register(PEER, Channel::Control, 7, Route::Direct, false)
+            .register(PEER, Channel::Control, Candidate::new_direct(7, false))
             .unwrap();
         let preferred = registry
-            .register(PEER, Channel::Control, 7, Route::Direct, true)
+            .register(PEER, Channel::Control, Candidate::new_direct(7, true))
             .unwrap();
         drop(other);
         assert!(registry.is_connected(PEER));
         assert!(
             registry
-                .register(PEER, Channel::Control, 7, Route::Direct, false)
+                .register(PEER, Channel::Control, Candidate::new_direct(7, false))
                 .is_none()
         );
         drop(preferred);
@@ -319,17 +375,52 @@ mod tests {
     }
 
     #[test]
+    fn window_of_a_simultaneous_dial_follows_the_delay_bound() {
+        for (delay_bound_ms, is_replaced) in [(100, true), (10_000, false)] {
+            let registry = Registry::new(2);
+            let _first = registry.register(PEER, Channel::Control, Candidate::new_direct(7, true));
+            registry.peers[1].send_modify(|state| {
+                state.links.0[0].as_mut().unwrap().created_at -= Duration::from_millis(1_200);
+            });
+            let candidate = Candidate {
+                delay_bound: Duration::from_millis(delay_bound_ms),
+                ..Candidate::new_direct(7, false)
+            };
+            let second = registry.register(PEER, Channel::Control, candidate);
+            assert_eq!(second.is_some(), is_replaced);
+        }
+    }
+
+    #[test]
+    fn handshake_that_outlasts_its_process_is_no_duplicate_instance() {
+        let registry = Registry::new(2);
+        let delayed = Candidate {
+            started_at: Instant::now() - Duration::from_millis(1),
+            ..Candidate::new_direct(1, true)
+        };
+        let _registrations = [1, 2].map(|incarnation| {
+            registry.register(
+                PEER,
+                Channel::Control,
+                Candidate::new_direct(incarnation, true),
+            )
+        });
+        assert!(registry.register(PEER, Channel::Control, delayed).is_none());
+        assert!(!registry.has_duplicate_instance(PEER));
+    }
+
+    #[test]
     fn restart_replaces_the_connection_and_only_a_return_is_a_duplicate_instance() {
         let registry = Registry::new(2);
         let _first = registry
-            .register(PEER, Channel::Control, 1, Route::Direct, true)
+            .register(PEER, Channel::Control, Candidate::new_direct(1, true))
             .unwrap();
         let _second = registry
-            .register(PEER, Channel::Control, 2, Route::Direct, false)
+            .register(PEER, Channel::Control, Candidate::new_direct(2, false))
             .unwrap();
         assert!(!registry.has_duplicate_instance(PEER));
         let _third = registry
-            .register(PEER, Channel::Control, 1, Route::Direct, false)
+            .register(PEER, Channel::Control, Candidate::new_direct(1, false))
             .unwrap();
         assert!(registry.has_duplicate_instance(PEER));
         registry.peers[1].send_modify(|state| {

@@ -31,6 +31,7 @@ struct TestNetwork {
 /// The mesh of one channel of validator 0.
 struct Endpoint {
     roster: Arc<PeerRoster>,
+    peer_addresses: PeerAddresses,
     address: String,
     mesh: Mesh,
     other_mesh: Mesh,
@@ -90,13 +91,14 @@ impl TestNetwork {
             get_delay_bound: Box::new(|| TIMEOUT / 8),
         };
         let roster = setup.handshaker.roster.clone();
-        Connector::spawn(setup, listener, addresses, &metrics);
+        let peer_addresses = Connector::spawn(setup, listener, addresses, &metrics);
         let (mesh, other_mesh) = match channel {
             Channel::Control => (control, bulk),
             Channel::Bulk => (bulk, control),
         };
         Endpoint {
             roster,
+            peer_addresses,
             address,
             mesh,
             other_mesh,
@@ -491,7 +493,11 @@ async fn removed_link_is_deregistered() {
         dialer.connect(socket.unwrap(), MemberId(0), Channel::Control)
     );
     let peer = MemberId(1);
-    let registration = Registry::new(2).register(peer, Channel::Control, 0, Route::Direct, true);
+    let registration = Registry::new(2).register(
+        peer,
+        Channel::Control,
+        registry::Candidate::new_direct(0, true),
+    );
     let Inbound::Link(Connection {
         stream, admission, ..
     }) = accepted.unwrap()
@@ -730,6 +736,58 @@ async fn relay_opens_tunnels_only_to_its_neighbors() {
     }
     for request in [(0, 2), (1, 0), (2, 0), (3, 0), (u16::MAX, 0)] {
         assert!(!is_confirmed(request).await, "{request:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relay_confirms_no_tunnel_to_an_address_without_the_targets_key() {
+    let network = TestNetwork::new(1);
+    let service = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = [String::new(), service.local_addr().unwrap().to_string()];
+    let mut relay = network
+        .start_endpoint(0, Channel::Control, &addresses)
+        .await;
+    // The target's inbound links make it a neighbor, and end the relay's own dials.
+    let (target, mut links) = (network.create_handshaker(1), Vec::new());
+    for channel in [Channel::Bulk, Channel::Control] {
+        links.push(relay.connect(&target, channel).await.unwrap());
+    }
+    spawn_writer(
+        links.pop().unwrap(),
+        frame::encode_frame(&create_ready(1)).to_vec(),
+    );
+    relay.receive_inputs(1);
+    let socket = TcpStream::connect(&relay.address).await.unwrap();
+    let requester = network.create_handshaker(2);
+    let handshake = requester.authenticate_peer(socket, MemberId(0), Purpose::Tunnel);
+    let mut stream = handshake.await.unwrap();
+    stream.write_all(&encode(&(1_u16, false))).await.unwrap();
+    // The relay keeps trying to authenticate the service, and closes each attempt that fails.
+    let refuse_handshakes = async {
+        for _ in 0..8 {
+            drop(service.accept().await.unwrap());
+        }
+    };
+    tokio::select! {
+        answer = stream.read_u8() => panic!("the relay answered {answer:?}"),
+        () = refuse_handshakes => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn configured_address_is_dialed_beside_an_outdated_record() {
+    let network = TestNetwork::new(1);
+    let outdated = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = network.start_endpoint(0, Channel::Control, &[]).await;
+    let records = [(MemberId(1), outdated.local_addr().unwrap().to_string())];
+    (endpoint.peer_addresses).set_published(records.into(), Default::default());
+    (endpoint.peer_addresses).update_all(&[String::new(), peer.local_addr().unwrap().to_string()]);
+    for listener in [outdated, peer] {
+        (tokio::time::timeout(TIMEOUT, listener.accept())
+            .await
+            .unwrap())
+        .unwrap();
     }
 }
 

@@ -1,16 +1,18 @@
 //! Keeps two validators connected through a third while their own link is broken.
 //!
 //! The *requester* authenticates to the *relay* with TLS, and names a *target*. The relay connects to
-//! the target's address in its own configuration, and confirms. Both then discard that TLS session,
+//! an address at which it has authenticated the target, and confirms. Both then discard that TLS session,
 //! and the relay copies bytes between its two sockets. Through this *tunnel* the requester and the
 //! target run their ordinary handshake, so the relay can delay or drop, but neither read nor forge.
 //!
+//! - `addresses` authenticates the addresses that tunnels dial.
 //! - `requester` decides when a link needs a tunnel, and races the relays.
 //! - `selector` orders the relays that are tried.
 //! - `server` is the relay's side, with its limits.
 //!
 //! `journal/relays.md` has the options and the measurements.
 
+mod addresses;
 mod requester;
 mod selector;
 mod server;
@@ -23,6 +25,7 @@ use morrow_types::MemberId;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+pub use self::addresses::AuthenticatedAddress;
 pub use self::server::RelayServer;
 
 const REQUEST_BYTES: usize = 3;

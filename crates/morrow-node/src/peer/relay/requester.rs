@@ -150,7 +150,7 @@ impl Connector {
         let _permit = self.tunnel_attempts.acquire().await?;
         self.metrics.requests.inc();
         let request_tunnel = async {
-            let socket = self.addresses.connect_socket(relay).await?;
+            let socket = self.connect_socket(relay).await?;
             let mut stream = self
                 .handshaker
                 .authenticate_peer(socket, relay, Purpose::Tunnel)

@@ -3,18 +3,22 @@
 //! Everything that a tunnel costs, in both directions, is charged to its requester. Each requester
 //! may use one part in f + 1 of each limit, so the hostile ones together cannot exhaust any. It may
 //! also borrow the bytes that the others leave unused.
+//!
+//! Hostile members can also make honest ones request tunnels, by refusing direct links. So a full
+//! relay closes a tunnel of the requester that has most, for one that has fewer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_core::TokenBucket;
 use morrow_types::{MAX_MEMBER_IDS, MemberId, get_fault_count};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::{CONFIRMATION, REQUEST_BYTES, TunnelRequest, discard_session};
 use crate::MIB;
@@ -35,23 +39,30 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// What one requester uses, or all together.
 #[derive(Default)]
 struct Account {
-    tunnel_count: AtomicUsize,
     requests: Mutex<TokenBucket>,
     /// By channel. The lock is fair, so tunnels that wait for a bucket take turns.
     bytes: [Mutex<TokenBucket>; 2],
 }
 
-/// Counts a tunnel in an [`Account`] until it is dropped.
-struct TunnelSlot<'a>(&'a AtomicUsize);
+/// Counts a tunnel until it is dropped or evicted.
+struct TunnelSlot<'a> {
+    server: &'a RelayServer,
+    requester: MemberId,
+    eviction: Arc<CancellationToken>,
+}
 
 impl Drop for TunnelSlot<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
+        if let Some(tunnels) = self.server.tunnels.lock().get_mut(&self.requester) {
+            tunnels.retain(|other| !Arc::ptr_eq(other, &self.eviction));
+        }
     }
 }
 
 pub struct RelayServer {
     max_tunnel_count: usize,
+    /// By requester, the token that closes each tunnel, oldest first.
+    tunnels: crate::lock::Mutex<BTreeMap<MemberId, Vec<Arc<CancellationToken>>>>,
     total: Account,
     /// By member id. They outlast connections, so that a requester cannot reset its limits.
     requesters: Vec<Account>,
@@ -63,6 +74,7 @@ impl RelayServer {
     pub fn new(max_tunnel_count: usize) -> Self {
         Self {
             max_tunnel_count,
+            tunnels: Default::default(),
             total: Account::default(),
             requesters: (0..MAX_MEMBER_IDS).map(|_| Account::default()).collect(),
             created_at: Instant::now(),
@@ -73,6 +85,7 @@ impl RelayServer {
         let share_count = get_fault_count(member_count) + 1;
         Quota {
             server: self,
+            requester,
             accounts: [
                 (&self.requesters[requester.as_usize()], share_count),
                 (&self.total, 1),
@@ -84,20 +97,29 @@ impl RelayServer {
 /// The limits that apply to one requester.
 struct Quota<'a> {
     server: &'a RelayServer,
+    requester: MemberId,
     /// Each with the divisor of its limits. The requester's is first, so its excess costs no other.
     accounts: [(&'a Account, usize); 2],
 }
 
 impl<'a> Quota<'a> {
     /// An account may also request as many tunnels each second as it may hold.
-    async fn reserve_tunnel(&self) -> Result<Vec<TunnelSlot<'a>>> {
-        let (now, mut slots) = (self.server.created_at.elapsed(), Vec::new());
-        for (account, divisor) in self.accounts {
-            // One peer takes a tunnel for each channel.
-            let limit = (self.server.max_tunnel_count / divisor).max(2);
-            let count = account.tunnel_count.fetch_add(1, Ordering::Relaxed);
-            slots.push(TunnelSlot(&account.tunnel_count));
-            ensure!(count < limit, "the limit of {limit} tunnels is reached");
+    async fn reserve_tunnel(&self) -> Result<TunnelSlot<'a>> {
+        let (server, requester) = (self.server, self.requester);
+        let now = server.created_at.elapsed();
+        // One peer takes a tunnel for each channel.
+        let [own_limit, total_limit] =
+            (self.accounts).map(|(_, divisor)| (server.max_tunnel_count / divisor).max(2));
+        let check_own_count = |count: usize| {
+            ensure!(
+                count < own_limit,
+                "the limit of {own_limit} tunnels is reached"
+            );
+            Ok(())
+        };
+        // A request that is refused anyway must not use up the rate of all requesters.
+        check_own_count(server.tunnels.lock().get(&requester).map_or(0, Vec::len))?;
+        for ((account, _), limit) in self.accounts.into_iter().zip([own_limit, total_limit]) {
             let mut requests = account.requests.lock().await;
             ensure!(
                 requests.get_ready_time(BURST) <= now,
@@ -105,7 +127,24 @@ impl<'a> Quota<'a> {
             );
             requests.charge(now, 1, limit);
         }
-        Ok(slots)
+        let mut tunnels = server.tunnels.lock();
+        let own_count = tunnels.entry(requester).or_default().len();
+        check_own_count(own_count)?;
+        if tunnels.values().map(Vec::len).sum::<usize>() >= total_limit {
+            let largest = tunnels.values_mut().max_by_key(|it| it.len());
+            let evicted = largest
+                .filter(|it| it.len() > own_count + 1)
+                .and_then(Vec::pop);
+            (evicted.with_context(|| format!("the limit of {total_limit} tunnels is reached"))?)
+                .cancel();
+        }
+        let eviction = Arc::default();
+        (tunnels.entry(requester).or_default()).push(Arc::clone(&eviction));
+        Ok(TunnelSlot {
+            server,
+            requester,
+            eviction,
+        })
     }
 
     /// Waits until `byte_count` may pass. `byte_rate` is the channel's limit for all requesters.
@@ -152,7 +191,7 @@ impl Connector {
             change.epoch
         );
         let quota = (self.relay_server).get_quota(sender.member, change.members.len());
-        let _slots = quota.reserve_tunnel().await?;
+        let slot = quota.reserve_tunnel().await?;
         let connect_target = async {
             let mut bytes = [0; REQUEST_BYTES];
             stream.read_exact(&mut bytes).await?;
@@ -161,7 +200,7 @@ impl Connector {
                 target != sender.member && self.registry.is_neighbor(target),
                 "the target {target} is not a neighbor"
             );
-            let socket = self.addresses.connect_socket(target).await?;
+            let socket = self.connect_socket(target).await?;
             stream.write_u8(CONFIRMATION).await?;
             stream.flush().await?;
             Ok((socket, is_bulk))
@@ -186,6 +225,7 @@ impl Connector {
         tokio::select! {
             result = copier.copy_bytes(requester_reader, target_writer) => result,
             result = copier.copy_bytes(target_reader, requester_writer) => result,
+            () = slot.eviction.cancelled() => bail!("a requester with fewer tunnels needs the slot"),
         }
     }
 }
@@ -249,6 +289,22 @@ mod tests {
             accepted_count += 1;
         }
         assert_eq!(accepted_count, 11);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_relay_evicts_tunnels_until_a_requester_has_an_equal_part() {
+        let (server, mut slots) = (RelayServer::new(500), Vec::new());
+        for (requester, expected_count) in (0..50).map(|id| (id, 10)).chain([(50, 9)]) {
+            tokio::time::sleep(BURST).await;
+            let quota = server.get_quota(MemberId(requester), MEMBER_COUNT);
+            let previous_count = slots.len();
+            while let Ok(slot) = quota.reserve_tunnel().await {
+                slots.push(slot);
+            }
+            assert_eq!(slots.len() - previous_count, expected_count);
+        }
+        let evicted = slots.iter().filter(|slot| slot.eviction.is_cancelled());
+        assert_eq!(evicted.count(), 9);
     }
 
     #[tokio::test(start_paused = true)]

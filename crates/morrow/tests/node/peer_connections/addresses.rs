@@ -1,12 +1,25 @@
 //! Slow names, names with bad addresses, and addresses that change.
 
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::Signal;
 
 use super::CONNECTED_PEERS;
 use crate::support::*;
+
+pub fn compile_resolver_shim(network: &TestNetwork) -> PathBuf {
+    let shim = network.directory.path().join("shim.so");
+    let source = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/node/peer_connections/resolver_shim.c"
+    );
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-ldl", "-o", to_text(&shim)]);
+    assert!(compiler.status().unwrap().success());
+    shim
+}
 
 /// Starts validator 0 with `get_address` for each peer, and the last validator on the ports of
 /// validator 1. Only validator 0 can dial, and `resolver_shim.c` resolves its names.
@@ -28,16 +41,8 @@ fn start_pair(validator_count: usize, get_address: impl Fn(usize, u16) -> String
 
     let addresses = (0..validator_count).map(|index| get_address(index, network.base_port + 3));
     network.edit_config(0, |config| config.peer.addresses = addresses.collect());
-    let shim = network.directory.path().join("shim.so");
-    let source = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/node/peer_connections/resolver_shim.c"
-    );
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", source, "-ldl", "-o", to_text(&shim)]);
-    assert!(compiler.status().unwrap().success());
     let mut command = network.create_validator_command(0);
-    command.env("LD_PRELOAD", shim);
+    command.env("LD_PRELOAD", compile_resolver_shim(&network));
     network.spawn(0, command);
     network
 }

@@ -21,6 +21,8 @@ pub struct Proxies {
     pub handshake_delay_ms: AtomicU64,
     /// Whether new connections pass only the dialer's first read, so that only its side completes TLS.
     pub stalls_after_hello: AtomicBool,
+    /// Whether a burst of 16 KiB silences its direction, like a path that loses large packets.
+    pub loses_large_writes: AtomicBool,
     connections: Mutex<Vec<Weak<Connection>>>,
 }
 
@@ -95,8 +97,16 @@ impl Proxies {
             thread::sleep(Duration::from_millis(self.handshake_delay_ms.load(Relaxed)));
         }
         let stalls_after_hello = direction == 0 && self.stalls_after_hello.load(Relaxed);
-        let mut buffer = [0; 2048];
+        let (mut buffer, mut full_read_count) = ([0; 2048], 0);
         while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+            full_read_count = if byte_count == buffer.len() {
+                full_read_count + 1
+            } else {
+                0
+            };
+            if full_read_count == 8 && self.loses_large_writes.load(Relaxed) {
+                connection.silence_direction(direction);
+            }
             *connection.active_at.lock().unwrap() = Instant::now();
             thread::sleep(Duration::from_millis(connection.delay_ms.load(Relaxed)));
             // The delay comes first, or the start of each connection would exceed the rate.

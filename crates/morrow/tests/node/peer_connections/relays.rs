@@ -20,6 +20,17 @@ struct ProxiedNetwork {
 
 impl ProxiedNetwork {
     fn start(running_count: usize) -> Self {
+        Self::start_with_host(running_count, "127.0.0.1", |network| {
+            network.start_validators(0..running_count)
+        })
+    }
+
+    /// `host` is the name of the loopback address in `peer.addresses`.
+    fn start_with_host(
+        running_count: usize,
+        host: &str,
+        start_validators: impl FnOnce(&mut TestNetwork),
+    ) -> Self {
         let mut network = TestNetwork::initialize(&[]);
         let proxies: [[Arc<Proxies>; VALIDATOR_COUNT]; VALIDATOR_COUNT] = Default::default();
         for (dialer, row) in proxies.iter().enumerate() {
@@ -27,11 +38,12 @@ impl ProxiedNetwork {
                 row[index]
                     .clone()
                     .start_proxy(network.get_address(index, 0))
+                    .replace("127.0.0.1", host)
             };
             let addresses = (0..VALIDATOR_COUNT).map(start_proxy).collect();
             network.edit_config(dialer, |config| config.peer.addresses = addresses);
         }
-        network.start_validators(0..running_count);
+        start_validators(&mut network);
         for index in 0..running_count {
             network.wait_for_metric(index, super::CONNECTED_PEERS, running_count as f64 - 1.0);
             network.wait_for_metric(index, RELAYED_PEERS, 0.0);
@@ -79,6 +91,49 @@ async fn broken_link_is_relayed_until_it_is_repaired() {
         proxied.set_partition(false);
         (0..2).for_each(|index| network.wait_for_metric(index, RELAYED_PEERS, 0.0));
         network.wait_for_metric(2, RELAYED_TUNNELS, 0.0);
+    }
+}
+
+#[test]
+fn tunnel_needs_no_name_lookup() {
+    let directory = tempfile::tempdir().unwrap();
+    let stall_path = directory.path().join("stall");
+    let proxied = ProxiedNetwork::start_with_host(3, "peer.test", |network| {
+        let shim = super::addresses::compile_resolver_shim(network);
+        for index in 0..3 {
+            let mut command = network.create_validator_command(index);
+            command
+                .env("LD_PRELOAD", &shim)
+                .env("LOOKUP_STALL_FILE", &stall_path);
+            network.spawn(index, command);
+        }
+    });
+    proxied.network.wait_for_metric(2, RELAYED_TUNNELS, 0.0);
+    std::fs::write(&stall_path, "").unwrap();
+    proxied.break_link(&[0, 1]);
+    proxied.network.wait_for_metric(2, RELAYED_TUNNELS, 2.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bulk_link_that_keeps_failing_beside_a_working_control_link_is_relayed() {
+    let proxied = ProxiedNetwork::start(3);
+    for dialer in 0..2 {
+        (proxied.proxies[dialer][1 - dialer].loses_large_writes).store(true, Relaxed);
+    }
+    let network = &proxied.network;
+    let submit_transfers = async {
+        loop {
+            network.submit_transfers(100, 4_000).await;
+        }
+    };
+    let wait_for_tunnel = async {
+        while network.get_metric(2, "morrow_relayed_bytes_total") < 100_000.0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = submit_transfers => {}
+        result = tokio::time::timeout(TIMEOUT, wait_for_tunnel) => result.unwrap(),
     }
 }
 
