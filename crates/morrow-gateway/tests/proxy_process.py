@@ -1,10 +1,15 @@
 """nginx or HAProxy with its configuration from deploy/, moved to loopback."""
 
 import getpass
+import json
+import shutil
 import socket
+import ssl
 import subprocess
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from gateway_pair import GatewayPair
@@ -63,6 +68,36 @@ class Proxy:
         assert "192.0.2." not in text, f"{name} has an address that is not moved to loopback"
         (self.directory / name).write_text(text)
 
+    def restart_validator_with_tls(self) -> None:
+        """Follows steps 2 and 3 of the configuration files for validator 0."""
+        devnet = self.gateways.devnet
+        certificate, private_key = self.get_credential_paths("validator")
+        client_certificate, client_key = self.get_credential_paths("proxy")
+        with (self.directory / "gateway.pem").open("a") as trusted:
+            trusted.write(Path(certificate).read_text())
+        config_path = devnet.directory / "validator-0/config.toml"
+        config_path.write_text(
+            f"{config_path.read_text().split('[api.tls]')[0]}[api.tls]\n"
+            f'certificate = "{certificate}"\nprivate_key = "{private_key}"\n'
+            f'clients = ["{client_certificate}"]\n'
+            f'client_members = {{ "{client_certificate}" = 0 }}\n'
+        )
+        nodes = json.loads((devnet.directory / "nodes.json").read_text())
+        nodes["nodes"][0]["url"] = f"https://127.0.0.1:{devnet.base_port + 1}"
+        nodes["nodes"][0]["tls"] = {
+            "ca_certificate": certificate,
+            "certificate": client_certificate,
+            "private_key": client_key,
+        }
+        (devnet.directory / "nodes.json").write_text(json.dumps(nodes))
+        devnet.kill_validator(0)
+        devnet.start_validator(0)
+        wait_until("validator 0 is ready", lambda: devnet.is_ready(0))
+
+    def start_gateway(self, index: int, *flags: str) -> None:
+        tls_flags = ["--server-certificate=server.pem", "--server-private-key=server.pem.key"]
+        self.gateways.start_gateway(index, *tls_flags, *flags)
+
     def is_listening(self) -> bool:
         with socket.socket() as connection:
             return connection.connect_ex(("127.0.0.1", self.base_port + 2)) == 0
@@ -72,11 +107,14 @@ class Proxy:
 def start_proxy(program: str, gateways: GatewayPair) -> Iterator[Proxy]:
     proxy = Proxy(gateways)
     proxy.create_certificate("proxy", "IP:127.0.0.1")
-    for name in ("gateway", "client", "monitor"):
+    proxy.create_certificate("validator", "DNS:validator.example.com,IP:127.0.0.1")
+    proxy.create_certificate("server", "DNS:gateway.example.com")
+    for name in ("client", "monitor"):
         proxy.create_certificate(name, f"DNS:{name}.example.com")
+    shutil.copy(proxy.directory / "server.pem", proxy.directory / "gateway.pem")
+    proxy.restart_validator_with_tls()
     for index in range(2):
-        flags = ["--server-certificate=gateway.pem", "--server-private-key=gateway.pem.key"]
-        gateways.start_gateway(index, *flags)
+        proxy.start_gateway(index)
     if program == "nginx":
         proxy.write_config("nginx.conf")
         (proxy.directory / "main.conf").write_text(NGINX_MAIN_CONFIG.format(user=getpass.getuser()))
@@ -91,3 +129,31 @@ def start_proxy(program: str, gateways: GatewayPair) -> Iterator[Proxy]:
             yield proxy
         finally:
             process.terminate()
+
+
+@contextmanager
+def replace_first_gateway(proxy: Proxy, ready_status: int) -> Iterator[list[str]]:
+    """Answers each GET but `/readyz` with 503. Drops each POST, and yields the paths of those."""
+    request_paths: list[str] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(ready_status if self.path == "/readyz" else 503)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            request_paths.append(self.path)
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(*proxy.get_credential_paths("server"))
+    proxy.gateways.kill_gateway(0)
+    port = int(proxy.gateways.addresses[0].rpartition(":")[2])
+    with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield request_paths
+        finally:
+            server.shutdown()

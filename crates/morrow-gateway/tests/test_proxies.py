@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 import requests
 from gateway_pair import GatewayPair
-from proxy_process import Proxy, start_proxy
+from proxy_process import Proxy, replace_first_gateway, start_proxy
 
 from devnet import BINARY, TIMEOUT_S, run_morrow, wait_until
 from morrow_client import Acknowledged, Client, SigningKey
@@ -84,6 +84,36 @@ def test_killed_gateway_fails_no_single_payment(proxy: Proxy) -> None:
     with ThreadPoolExecutor(32) as executor:
         receipts = list(executor.map(pay_amount, range(1, 301)))
     assert_paid_once(proxy, receipts, 300)
+
+
+@pytest.mark.parametrize("path", ["/v1/payments", "/v1/batches"])
+def test_only_the_answer_to_a_repeated_request_is_no_refusal(proxy: Proxy, path: str) -> None:
+    assert send_request(proxy, path, {}).status_code == 400
+    with replace_first_gateway(proxy, ready_status=200) as request_paths:
+        # HAProxy alternates between the gateways, once it has found the first one ready.
+        while not request_paths:
+            status = send_request(proxy, path, {}).status_code
+        assert status in (502, 503)
+
+
+def test_gateway_that_is_not_ready_gets_no_payment(proxy: Proxy) -> None:
+    with replace_first_gateway(proxy, ready_status=503) as request_paths:
+
+        def avoids_first_gateway() -> bool:
+            request_paths.clear()
+            statuses = [send_request(proxy, "/v1/batches", {}).status_code for _ in range(4)]
+            return statuses == [400] * 4 and not request_paths
+
+        wait_until("only the second gateway gets requests", avoids_first_gateway)
+
+
+def test_unavailable_answers_disable_no_gateway(proxy: Proxy) -> None:
+    proxy.gateways.kill_gateway(1)
+    with replace_first_gateway(proxy, ready_status=200):
+        wait_until("the gateway is used", lambda: send_request(proxy, "/readyz").ok)
+        for _ in range(3):
+            assert send_request(proxy, "/v1/receipts?sequence=1").status_code == 503
+            assert send_request(proxy, "/readyz").ok
 
 
 def test_block_stream_is_not_buffered_and_a_cut_is_an_error(proxy: Proxy) -> None:
