@@ -13,6 +13,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -346,6 +348,13 @@ record Message(String id, String definition, List<Payment> payments) {
         }
         require(bodies.size() == 1,
                 "expected one FIToFICstmrCdtTrf or FICdtTrf element, found " + bodies.size());
+        // A cancellation request, a rejection or a return can quote the whole original message.
+        Node root = bodies.get(0).getParentNode();
+        require("Document".equals(root.getLocalName()), "the message body is not in a Document");
+        for (Node node = root.getParentNode(); node != null; node = node.getParentNode()) {
+            require(!"Document".equals(node.getLocalName()),
+                    "the credit transfer is only quoted by a " + node.getNamespaceURI() + " message");
+        }
         return bodies.get(0);
     }
 
@@ -361,34 +370,63 @@ record Message(String id, String definition, List<Payment> payments) {
         String endToEndId = Xml.getText(transaction, "PmtId/EndToEndId").replaceAll("\\s+", " ");
         require(endToEndId.matches("\\P{Cntrl}{1,35}"),
                 "the EndToEndId of UETR " + uetr + " is not 1 to 35 printable characters");
-        return new Payment(uetr, endToEndId, findReceiver.apply(findNextAgentBic(transaction)),
+        checkSettlementTerms(uetr, transaction);
+        return new Payment(uetr, endToEndId, findReceiver.apply(describeNextAgent(transaction)),
                 toMinorUnits(amount, currency), currency,
-                type + " sha256:" + hashTransaction(uetr, transaction), findDeadline(transaction));
+                type + " sha256:" + hashTransaction(uetr, transaction),
+                findSettlementTime(transaction, "RjctTm"));
     }
 
-    /** Returns the reject time on the settlement date. Both are in the message, so a rerun has the same. */
-    private static Optional<Instant> findDeadline(Element transaction) {
-        return Xml.findText(transaction, "SttlmTmReq/RjctTm").map(time -> {
-            String date = Xml.findText(transaction, "IntrBkSttlmDt").orElseGet(
-                    () -> Xml.getText((Element) transaction.getParentNode(), "GrpHdr/IntrBkSttlmDt"));
+    /** A transfer is final, so it must be due, and no other message may carry its funds. */
+    private static void checkSettlementTerms(String uetr, Element transaction) {
+        var method = Xml.findText((Element) transaction.getParentNode(), "GrpHdr/SttlmInf/SttlmMtd");
+        require(!method.equals(Optional.of("COVE")), "SttlmMtd is COVE, so a pacs.009 moves the funds");
+        // A date has no time zone, so it is due once it has begun anywhere.
+        LocalDate today = LocalDate.now(ZoneOffset.ofHours(14));
+        findSettlementDate(transaction).ifPresent(date -> require(!date.isAfter(today),
+                "the IntrBkSttlmDt " + date + " of UETR " + uetr + " is in the future"));
+        findSettlementTime(transaction, "FrTm").ifPresent(time -> require(!time.isAfter(Instant.now()),
+                "the FrTm " + time + " of UETR " + uetr + " is in the future"));
+    }
+
+    private static Optional<LocalDate> findSettlementDate(Element transaction) {
+        return Xml.findText(transaction, "IntrBkSttlmDt")
+                .or(() -> Xml.findText((Element) transaction.getParentNode(), "GrpHdr/IntrBkSttlmDt"))
+                .map(date -> {
+                    try {
+                        return LocalDate.parse(date, DateTimeFormatter.ISO_DATE);
+                    } catch (DateTimeParseException error) {
+                        throw createError("IntrBkSttlmDt " + date + " is not a date");
+                    }
+                });
+    }
+
+    /** Returns a time of SttlmTmReq on the settlement date. Both are in the message, so a rerun has the same. */
+    private static Optional<Instant> findSettlementTime(Element transaction, String name) {
+        return Xml.findText(transaction, "SttlmTmReq/" + name).map(time -> {
+            LocalDate date = findSettlementDate(transaction)
+                    .orElseThrow(() -> createError(name + " needs an IntrBkSttlmDt"));
             try {
-                return OffsetTime.parse(time).atDate(LocalDate.parse(date)).toInstant();
+                return OffsetTime.parse(time).atDate(date).toInstant();
             } catch (DateTimeParseException error) {
-                throw createError("RjctTm " + time + " on " + date + " is not a date and a time with an offset");
+                throw createError(name + " " + time + " is not a time with an offset");
             }
         });
     }
 
-    /** Returns the BIC of the next bank in the payment chain, or an empty string if it has none. */
-    private static String findNextAgentBic(Element transaction) {
-        Element body = (Element) transaction.getParentNode();
-        var header = Optional.ofNullable((Element) body.getElementsByTagNameNS("*", "GrpHdr").item(0));
-        return Xml.findElement(transaction, "InstdAgt")
-                .or(() -> header.flatMap(it -> Xml.findElement(it, "InstdAgt")))
+    /** Returns the BIC of the next bank in the payment chain, or else all that identifies it. */
+    private static String describeNextAgent(Element transaction) {
+        Element agent = Xml.findElement(transaction, "InstdAgt")
+                .or(() -> Xml.findElement((Element) transaction.getParentNode(), "GrpHdr/InstdAgt"))
                 .or(() -> Xml.findElement(transaction, "IntrmyAgt1"))
                 .or(() -> Xml.findElement(transaction, "CdtrAgt"))
                 .or(() -> Xml.findElement(transaction, "Cdtr"))
-                .flatMap(agent -> Xml.findText(agent, "FinInstnId/BICFI")).orElse("");
+                .orElseThrow(() -> createError("a CdtTrfTxInf names no agent and no Cdtr"));
+        return Xml.findText(agent, "FinInstnId/BICFI").orElseGet(() -> {
+            var text = new StringBuilder();
+            appendLeaves(text, "", agent);
+            return text.toString().strip();
+        });
     }
 
     /** The UETR is random, so a reader of the memo cannot test guesses at the other fields. */

@@ -138,6 +138,42 @@ def test_invalid_message_pays_none_of_its_transactions(hub: Hub) -> None:
     assert hub.gateways.read_transfers() == []
 
 
+def test_agents_without_a_bic_are_several_banks(hub: Hub) -> None:
+    message = create_message([1, 2])
+    for member_id in ("1001", "1002"):
+        agent = f"<ClrSysMmbId><MmbId>{member_id}</MmbId></ClrSysMmbId>"
+        message = message.replace("<BICFI>BBBBFRP0</BICFI>", agent, 1)
+    assert "several banks" in hub.pay_message(message, RECEIVER).stderr
+    assert hub.gateways.read_transfers() == []
+    assert hub.pay_message(message.replace(">1002<", ">1001<"), RECEIVER).returncode == 0
+
+
+def test_quoted_message_is_not_paid_but_one_in_an_envelope_is(hub: Hub) -> None:
+    document = PACS_008.partition("?>")[2]
+    cancellation = (
+        '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.056.001.08"><FIToFIPmtCxlReq>'
+        f"<SplmtryData><Envlp>{document}</Envlp></SplmtryData></FIToFIPmtCxlReq></Document>"
+    )
+    assert "only quoted" in hub.pay_message(cancellation).stderr
+    assert hub.gateways.read_transfers() == []
+    assert hub.pay_message(f"<Envelope><AppHdr/>{document}</Envelope>").returncode == 0
+
+
+def test_transaction_that_is_not_due_or_has_a_cover_is_not_paid(hub: Hub) -> None:
+    def add_terms(time: datetime, request: str = "") -> str:
+        fields = f"<IntrBkSttlmDt>{time.date()}</IntrBkSttlmDt><SttlmTmReq>{request}</SttlmTmReq>"
+        return PACS_008.replace("<ChrgBr>", fields + "<ChrgBr>")
+
+    later = datetime.now(UTC) + timedelta(minutes=10)
+    for message, expected in [
+        (add_terms(later + timedelta(days=2)), "IntrBkSttlmDt"),
+        (add_terms(later, f"<FrTm>{later.timetz()}</FrTm>"), "FrTm"),
+        (PACS_008.replace("CLRG", "COVE"), "COVE"),
+    ]:
+        assert expected in hub.pay_message(message).stderr
+    assert hub.gateways.read_transfers() == []
+
+
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_failover_with_transfers_in_flight_pays_each_once(hub: Hub, fault: signal.Signals) -> None:
     def has_pending_transfers() -> bool:
