@@ -4,11 +4,13 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TextIO
 
 import pytest
 
@@ -37,8 +39,10 @@ def run_sink(directory: Path, url: str, to_height: int, *flags: str) -> str:
 
 
 @contextmanager
-def start_process(command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
-    with subprocess.Popen(command) as process:
+def start_process(
+    command: list[str], log: TextIO | None = None
+) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(command, stderr=log) as process:
         try:
             yield process
         finally:
@@ -180,6 +184,46 @@ def test_foreign_table_and_other_network_are_refused(
     assert run_sink(devnet.directory, postgres.url, 1) == ""
     run_morrow("init", "--directory", tmp_path / "other", f"--base-port={devnet.base_port}")
     assert "another network" in run_sink(tmp_path / "other", postgres.url, 2)
+
+
+def test_database_that_lacks_its_last_rows_is_refused(devnet: Devnet, postgres: Postgres) -> None:
+    height = submit_transfers(devnet, [1, 2])
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    postgres.run_query("DELETE FROM transfers WHERE sequence = 2")
+    assert "ends at sequence 1" in run_sink(devnet.directory, postgres.url, height + 1)
+
+
+def test_host_that_hangs_does_not_hide_the_next_one(devnet: Devnet, postgres: Postgres) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = postgres.url.replace("@", f"@127.0.0.1:{silent.getsockname()[1]},")
+        assert run_sink(devnet.directory, url, 1) == ""
+
+
+def test_wait_for_a_block_is_no_outage_of_the_database(
+    devnet: Devnet, postgres: Postgres, tmp_path: Path
+) -> None:
+    timeout_s, log_path = 20, tmp_path / "sink.log"
+    command = [*create_command(devnet.directory, postgres.url), f"--timeout={timeout_s}"]
+    for index in (2, 3):
+        devnet.kill_validator(index)
+    # This sink stores every block, so that the next one has nothing to write.
+    query = "SELECT to_regclass('sink_cursor') IS NOT NULL"
+    with start_process(command):
+        wait_until("the sink has its tables", lambda: postgres.run_query(query) == [["t"]])
+        time.sleep(3)
+    postgres.crash_server()
+    with log_path.open("w") as log, start_process(command, log) as sink:
+        wait_until("the first outage begins", lambda: "retrying" in log_path.read_text())
+        postgres.start_server()
+        wait_until("the sink has connected", lambda: "following" in log_path.read_text())
+        time.sleep(timeout_s)
+        postgres.crash_server()
+        postgres.start_server()
+        for index in (2, 3):
+            devnet.start_validator(index)
+        height = submit_transfers(devnet, [1])
+        wait_until("the sink goes on", lambda: sink.poll() == 1 or postgres.get_height() >= height)
+        assert sink.poll() is None
 
 
 def test_tls_verifies_the_server(devnet: Devnet, postgres: Postgres) -> None:

@@ -113,6 +113,7 @@ impl Cursor {
             ordered_at: row.try_get("ordered_at")?,
             next_sequence: get_number("next_sequence")?,
         };
+        cursor.check_last_row(transaction).await?;
         if let Some(height) = stored
             .find_generation_change(&merged)
             .filter(|it| *it <= cursor.height)
@@ -133,6 +134,18 @@ impl Cursor {
             cursor.next_sequence -= row_count;
         }
         Ok(cursor)
+    }
+
+    /// A dump has the cursor before the rows, and `psql` restores a truncated one without an error.
+    async fn check_last_row(&self, transaction: &Transaction<'_>) -> Result<()> {
+        let query = "SELECT coalesce(max(sequence), 0) FROM transfers";
+        let last_sequence: i64 = transaction.query_one(query, &[]).await?.try_get(0)?;
+        ensure!(
+            last_sequence.cast_unsigned() + 1 == self.next_sequence,
+            "the table transfers ends at sequence {last_sequence}, but sink_cursor expects {}; restore a whole backup, or fill an empty database",
+            self.next_sequence - 1
+        );
+        Ok(())
     }
 
     pub fn get_height(&self) -> Height {

@@ -10,13 +10,18 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
-use tokio_postgres::config::{Host, SslMode};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 /// For a connection's setup, and for data that the server's machine does not acknowledge.
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(30);
+/// With several hosts, the time between attempts, and how many follow the first.
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
+const EXTRA_ATTEMPT_COUNT: u32 = 14;
 
 /// How to reach the database.
 pub struct DatabaseConfig {
@@ -68,8 +73,25 @@ impl DatabaseConfig {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        let attempt = tokio::time::timeout(NETWORK_TIMEOUT, self.config.connect(self.tls.clone()));
-        let (client, connection) = attempt.await??;
+        // The library tries the hosts in order, and waits without limit for one that accepts TCP and
+        // then hangs. So attempts in a random order join a first attempt that takes long.
+        let host_count = (self.config.get_hosts().len()).max(self.config.get_hostaddrs().len());
+        let extra_count = if host_count > 1 {
+            EXTRA_ATTEMPT_COUNT
+        } else {
+            0
+        };
+        let (mut config, mut attempts) = (self.config.clone(), JoinSet::new());
+        for index in 0..=extra_count {
+            let (attempt_config, tls) = (config.clone(), self.tls.clone());
+            attempts.spawn(async move {
+                sleep(ATTEMPT_INTERVAL * index).await;
+                attempt_config.connect(tls).await
+            });
+            config.load_balance_hosts(LoadBalanceHosts::Random);
+        }
+        let first_result = timeout(NETWORK_TIMEOUT, attempts.join_next()).await?;
+        let (client, connection) = first_result.expect("there is at least one attempt")??;
         // The client's next call reports a failure of the connection.
         tokio::spawn(connection);
         Ok(client)

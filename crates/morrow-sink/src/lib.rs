@@ -105,11 +105,16 @@ impl Sink {
             }
             anyhow::Ok(())
         });
+        let mut idle_since = Instant::now();
         while let Some(block) = blocks.recv().await {
+            // The wait for a block is no outage of the database.
+            if let Some(since) = unavailable_since {
+                *since += idle_since.elapsed();
+            }
             let write = self.write_blocks(&mut client, block, &mut blocks);
             let received_height;
             (height, received_height) = timeout(transaction_timeout, write).await??;
-            *unavailable_since = None;
+            (*unavailable_since, idle_since) = (None, Instant::now());
             if height < received_height {
                 return Ok(height);
             }

@@ -1,0 +1,7 @@
+# The sink counted a halt of the network as an outage of its database
+
+A model that tested the clients found it. After an outage of the database, only a written block reset the timer. So a second short outage during a long halt ended the sink without a retry.
+
+**Fix.** The time that the sink waits for a block does not count. A write that always fails still ends it.
+
+**Test.** `test_wait_for_a_block_is_no_outage_of_the_database`.
