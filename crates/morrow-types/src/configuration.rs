@@ -205,7 +205,8 @@ impl Handover {
             // A table bounds the view of a header under a retired key, and through it the epoch.
             || self.certified.header.view.get_epoch() != self.get_epoch()
             || self.earlier_links.len() > MAX_EARLIER_LINKS
-            || !(self.earlier_links).is_sorted_by(|a, b| a.get_first_height() < b.get_first_height())
+            // Release 0.5.0 has stored lists with a repeated link.
+            || !self.earlier_links.is_sorted_by_key(KeyLink::get_first_height)
         {
             return Err(ChangeError::InvalidHandover);
         }
@@ -222,10 +223,20 @@ impl Handover {
         })
     }
 
-    /// Returns `earlier_links`, followed by the handover's own link.
+    /// Returns each of `earlier_links` once, if it is below the handover. No certificate covers the
+    /// list, so its sender can add the handover's own link, or a later one that a generation may abandon.
+    pub fn list_earlier_links(&self) -> Vec<KeyLink> {
+        let mut links = self.earlier_links.clone();
+        links.retain(|link| link.certified.header.height < self.certified.header.height);
+        links.dedup_by_key(|link| link.get_first_height());
+        links
+    }
+
+    /// Returns [`Self::list_earlier_links`], followed by the handover's own link.
     pub fn list_key_links(&self) -> Vec<KeyLink> {
-        let earlier_links = self.earlier_links.iter().copied();
-        earlier_links.chain(self.to_key_link()).collect()
+        let mut links = self.list_earlier_links();
+        links.extend(self.to_key_link());
+        links
     }
 
     /// Returns the `earlier_links` of the next handover.

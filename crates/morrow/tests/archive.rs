@@ -300,6 +300,23 @@ fn archive_without_any_handover_of_its_epochs_is_refused() {
     fixture.run(&format!("{verify} --allow-missing-handovers"), 0);
 }
 
+/// After a generation, `verify` excuses an invalid handover, because it may be withdrawn.
+#[test]
+fn handover_that_does_not_verify_counts_as_missing() {
+    let mut fixture = Fixture::new();
+    let handover = fixture.add_handover_block(1);
+    write_records(&mut fixture.opened, &[handover]);
+    fixture.run(&format!("{EXPORT} --output a"), 0);
+    let file = fs::File::open(fixture.root.path().join("a")).unwrap();
+    let mut reader = morrow_storage::ArchiveReader::new(file, &fixture.chain.network).unwrap();
+    while reader.read_chunk().unwrap().is_some() {}
+    for (name, expected) in [("genesis.json", vec![]), ("other.json", vec![1])] {
+        let genesis = Genesis::load(&fixture.root.path().join(name)).unwrap().0;
+        let verifier = morrow_types::LogVerifier::new(genesis.to_trust_table().unwrap()).unwrap();
+        assert_eq!(reader.list_missing_handovers(&verifier), expected);
+    }
+}
+
 #[test]
 fn handover_of_another_branch_counts_as_missing_and_is_not_imported() {
     let (mut fixture, mut other) = (Fixture::new(), Fixture::new());

@@ -62,6 +62,25 @@ async fn receipt_under_an_unknown_key_blames_no_validator() {
 }
 
 #[tokio::test]
+async fn added_key_links_reach_no_later_handover() {
+    let mock = MockNetwork::start(&[Honest; 4]).await;
+    let mut log = mock.log.lock().unwrap();
+    let verifier = log.verifier.as_ref().clone();
+    let [mut first, mut second] = [(); 2].map(|()| {
+        log.replace_key(4);
+        log.handover.clone().unwrap()
+    });
+    let links = second.list_key_links();
+    first.earlier_links = links.clone();
+    assert_eq!(first.list_successor_links(), links[..1]);
+    // Release 0.5.0 has built this list from a handover that listed its own link.
+    second.earlier_links = vec![links[0]; 2];
+    verifier.add_handover(&second).unwrap();
+    assert!(verifier.has_complete_links(&second));
+    assert_eq!(second.list_successor_links(), links);
+}
+
+#[tokio::test]
 async fn stripped_key_links_are_noticed() {
     let mock = MockNetwork::start(&[Honest; 4]).await;
     change_keys(&mock);

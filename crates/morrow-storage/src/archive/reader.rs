@@ -99,9 +99,12 @@ impl<R: Read> ArchiveReader<R> {
     }
 
     /// Returns the epochs after the first that the chunks read so far reach, and whose handovers the
-    /// archive lacks. A handover that a block contradicts does not count.
-    pub fn list_missing_handovers(&self) -> Vec<u64> {
-        let is_stored = |epoch: u64| self.handovers.iter().any(|it| it.get_epoch() == epoch);
+    /// archive lacks. A handover that a block contradicts, or that `verifier` refuses, does not count.
+    pub fn list_missing_handovers(&self, verifier: &LogVerifier) -> Vec<u64> {
+        let is_stored = |epoch: u64| {
+            (self.handovers.iter())
+                .any(|it| it.get_epoch() == epoch && verifier.add_handover(it).is_ok())
+        };
         (self
             .epochs
             .range(1..)

@@ -59,7 +59,7 @@ impl ArchiveFile {
 
     /// Returns the epochs of the blocks read so far whose handovers the archive lacks.
     pub fn list_missing_handovers(&self) -> Vec<u64> {
-        self.reader.list_missing_handovers()
+        self.reader.list_missing_handovers(&self.verifier)
     }
 
     /// Makes the block at `height` the next one.
