@@ -52,4 +52,4 @@ A handover that fails under the learned keys is verified again under only the tr
 Writing the tests showed two more forgeries. The true key and members could be certified at a much later height, which extended the retired key's range; the pinned header excludes that.
 A handover that kept the retired key and named epoch 99 outranked the true members for good; a later key now withdraws it.
 
-What remains is a reader that no current node answers within 5 s, or within the grace period if more than a third of its list is hostile. It gets exactly the messages of an unchanged network with some silent nodes, in which it must proceed.
+What remains is a reader that no current node answers within 5 s, or within the grace period if [two thirds of its list](reader-waits-only-three-delay-bounds.md) are hostile. It gets exactly the messages of an unchanged network with some silent nodes, in which it must proceed.

@@ -230,6 +230,24 @@ def test_outdated_genesis_file_admits_no_forgery(mock: MockNetwork, has_rival: b
         assert clients[1].get_receipt(fields.sender, fields.id) == NotYetKnown()
 
 
+def test_slow_nodes_are_awaited_while_half_of_the_list_shows_a_retired_key(
+    mock: MockNetwork,
+) -> None:
+    mock.log.network = pickle.loads(pickle.dumps(mock.log.network))
+    client, forged = mock.create_client(), FakeLog()
+    mock.log.network = pickle.loads(pickle.dumps(mock.log.network))
+    forged.append_block([])
+    block = forged.append_block([forged.create_transfer(0)])
+    handover = replace_key(mock.log)
+    expected = mock.log.append_block([])
+    serve_log(mock, mock.validators[2:])
+    for validator in mock.validators[2:]:
+        validator.handover, validator.status.epoch, validator.status_delay_s = handover, 1, 2.0
+    for validator in mock.validators[:2]:
+        validator.streamer = create_streamer(forged.blocks)
+    assert next(client.follow(block.header.height)) == expected
+
+
 def test_client_of_an_abandoned_epoch_stops_at_the_new_generation(mock: MockNetwork) -> None:
     append_old_blocks(mock)
     abandoned = FakeLog()

@@ -80,8 +80,10 @@ class KeyCheck:
         calls = {start_thread(partial(self._query_keys, it)) for it in self._connections}
         wait(calls, grace_period_s)
         fault_count, answers = get_fault_count(len(calls)), list[bool | None]()
-        # A node that is not ready may have missed the handover.
-        while calls and answers.count(True) <= fault_count and not self._membership.stop_error:
+        # A node that is not ready may have missed the handover, and over a third of an outdated
+        # list can be hostile.
+        ready_threshold = math.ceil(2 * len(calls) / 3)
+        while calls and answers.count(True) < ready_threshold and not self._membership.stop_error:
             completed, calls = wait(calls, return_when=FIRST_COMPLETED)
             answers += [
                 it.result() for it in completed if not isinstance(it.exception(), FETCH_ERRORS)

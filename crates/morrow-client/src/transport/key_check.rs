@@ -1,9 +1,9 @@
 //! Asks the listed nodes whether the reader's latest group key is still the current one.
 //!
 //! Retired shares certify any block and any handover for a reader that does not know of their
-//! retirement. So no answer reaches the application until more nodes than can be hostile have
-//! recently disclosed their handovers, or the others have had their chance. A conflict between two
-//! handovers stops the client.
+//! retirement. So no answer reaches the application until two thirds of the listed nodes have
+//! recently disclosed their handovers, or the others have had their chance. Over a third of an outdated
+//! list can be hostile. A conflict between two handovers stops the client.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -142,7 +142,7 @@ impl EpochTracker {
             }
             if self.require_running().is_err() {
                 return;
-            } else if ready_count >= threshold {
+            } else if 3 * ready_count >= 2 * connectors.len() {
                 max_wait = grace_period;
             } else if proof_count > 0 {
                 // A node that is not ready may have missed the handover.

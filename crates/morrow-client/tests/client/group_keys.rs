@@ -180,6 +180,38 @@ async fn reader_with_an_outdated_genesis_file_refuses_a_retired_key() {
 }
 
 #[tokio::test]
+async fn reader_awaits_slow_nodes_while_half_of_its_list_shows_a_retired_key() {
+    let behaviors = [AbandonedReceipts, SlowStatus(2000), SlowStatus(2000)];
+    assert_eq!(assert_no_forgery_is_believed(behaviors, |_| {}).await, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the forged block is accepted")]
+async fn known_issue_reader_awaits_a_slow_node_while_a_quorum_of_its_list_shows_a_retired_key() {
+    let behaviors = [AbandonedReceipts, AbandonedReceipts, SlowStatus(3000)];
+    assert_no_forgery_is_believed(behaviors, |_| {}).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the forged receipt is accepted")]
+async fn known_issue_retired_key_forges_no_receipt_at_one_of_its_own_heights() {
+    let start_ms = get_unix_ms();
+    let mut mock = MockNetwork::start(&[AbandonedReceipts, Honest, Honest, Honest]).await;
+    mock.log.lock().unwrap().append_block(start_ms, &[]);
+    mock.log.lock().unwrap().replace_key(4);
+    mock.install_genesis();
+    let transfer = sign_transfer(&mock.network, start_ms, 1);
+    let mut forged = TestLog::new(4, mock.network.parameters);
+    forged.append_block(start_ms, std::slice::from_ref(&transfer));
+    mock.log.lock().unwrap().previous_blocks = forged.blocks;
+    let lookup = look_up(&mock.create_client(ClientConfig::default()), &transfer).await;
+    assert!(
+        !matches!(lookup, Ok(Lookup::Found(_))),
+        "the forged receipt is accepted"
+    );
+}
+
+#[tokio::test]
 #[should_panic(expected = "the forged block is accepted")]
 async fn known_issue_reader_that_reaches_no_current_node_refuses_a_retired_key() {
     assert_no_forgery_is_believed([Stopped; 3], |_| {}).await;
