@@ -18,6 +18,7 @@ mod repair;
 mod restore;
 mod scrub;
 mod store;
+mod stored_objects;
 mod summary;
 mod uploader;
 
@@ -27,6 +28,8 @@ pub use error::StoreError;
 #[cfg(feature = "simulation")]
 pub use memory::{MemoryStore, StoreFault};
 pub use publisher::Publisher;
+pub use restore::Restoration;
 pub use scrub::ScrubCursor;
 pub use store::ObjectStore;
+pub use stored_objects::UnknownGeneration;
 pub use uploader::Uploader;

@@ -91,8 +91,12 @@ impl ObjectStore for MemoryStore {
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<BTreeMap<String, u64>> {
+        let prefix = match directory {
+            "" => String::new(),
+            _ => format!("{directory}/"),
+        };
         let to_child = |(name, bytes): (&String, &Bytes)| {
-            let path = name.strip_prefix(directory)?.strip_prefix('/')?;
+            let path = name.strip_prefix(&prefix)?;
             let (child, size) = path
                 .split_once('/')
                 .map_or((path, bytes.len()), |it| (it.0, 0));
@@ -100,7 +104,7 @@ impl ObjectStore for MemoryStore {
         };
         self.run_request(|objects| {
             objects
-                .range(format!("{directory}/")..)
+                .range(prefix.clone()..)
                 .map_while(to_child)
                 .collect()
         })

@@ -169,7 +169,7 @@ impl Publisher {
     }
 }
 
-fn parse_object_name(name: &str) -> Option<Range<u64>> {
+pub(crate) fn parse_object_name(name: &str) -> Option<Range<u64>> {
     let (first, last) = name.strip_suffix(ARCHIVE_SUFFIX)?.split_once('-')?;
     Some(first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?)
 }

@@ -22,6 +22,7 @@ pub trait ObjectStore: Send + Sync {
     fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
     /// Returns the size of each child of `directory`, by the last part of its name. That of a directory is 0.
+    /// The root is the empty name.
     fn list_directory(&self, directory: &str) -> io::Result<BTreeMap<String, u64>>;
 }
 

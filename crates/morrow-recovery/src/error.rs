@@ -43,6 +43,17 @@ pub enum RecoveryError {
         voted_height: Height,
     },
     #[error(
+        "the genesis file ends with a generation that keeps height {kept_height}, but this validator has stored or voted for other blocks up to height {voted_height}, which may have receipts; to keep them, restore the previous genesis file. To give them up, pass --abandon-up-to {voted_height} to `morrow recover install`, or to `morrow recover prepare` for a further generation"
+    )]
+    UnacceptedGeneration {
+        kept_height: Height,
+        voted_height: Height,
+    },
+    #[error(
+        "the data directory belongs to a generation that the genesis file lacks, and has stored or voted for its blocks up to height {0}, which may have receipts; to keep them, restore that generation's genesis file and start a further generation from it. To give them up, run `morrow recover install --abandon-up-to {0}`"
+    )]
+    SiblingBlocks(Height),
+    #[error(
         "the log has forked: this validator has another block at height {kept_height} than the generation keeps"
     )]
     OtherBlock { kept_height: Height },

@@ -57,4 +57,4 @@ pub use entry::enter_generation;
 pub use error::RecoveryError;
 pub use proposal::{ProposalOptions, is_repeated_proposal, propose_generation};
 pub use report::Report;
-pub use validator::{Consent, StoppedValidator};
+pub use validator::{ArchivedRange, Consent, StoppedValidator};

@@ -1,14 +1,16 @@
 //! The steps that a member takes on its own data directory.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_storage::{BlockReader, Disk, Opened, Options, UnopenedDirectory};
+use morrow_storage::{BlockReader, Disk, Opened, Options};
 use morrow_types::{
     Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis, Height,
     LogHeader, LogRecord, LogVerifier, MAX_ID_LEAD_MS, MemberId, MemberReport, Network,
 };
 
+use crate::entry::GenerationEntry;
 use crate::proposal::{create_successor, get_default_configuration, is_replaced_key};
 use crate::segments::{matches_segments, read_segments};
 use crate::voted_height::find_voted_height;
@@ -26,12 +28,23 @@ pub struct Consent<'a> {
     pub share_configuration: Option<&'a Configuration>,
     /// The member's retention period. It need not hold blocks that are this much older than the kept one.
     pub retention_ms: Option<u64>,
+    /// The blocks in the member's archive. It need hold them only within the duplicate window.
+    pub archived_ranges: &'a [ArchivedRange],
     /// The operator approves although the validator lacks blocks below the kept one.
     pub allows_missing_blocks: bool,
     /// The operator approves other `kept_segments` than those of the member's report.
     pub allows_other_segments: bool,
     /// The digests that the operator has confirmed with the holders of the sender index.
     pub sender_indexes: &'a [Digest],
+}
+
+/// Consecutive blocks that a member's archive has.
+#[derive(Clone, Debug)]
+pub struct ArchivedRange {
+    /// Their heights.
+    pub heights: RangeInclusive<Height>,
+    /// The timestamp of the first, if it is readable.
+    pub first_timestamp_ms: Option<u64>,
 }
 
 /// The open data directory of a validator that is not running.
@@ -45,7 +58,8 @@ pub struct StoppedValidator<'a> {
 }
 
 impl<'a> StoppedValidator<'a> {
-    /// Opens `disk` in the latest generation of `genesis`, whose keys `verifier` has.
+    /// Opens `disk` in the latest generation of `genesis`, whose keys `verifier` has. It fails
+    /// instead of abandoning a block. See [`Self::accept_genesis_file`].
     pub fn open(
         disk: impl Disk + 'static,
         genesis: &'a Genesis,
@@ -53,7 +67,7 @@ impl<'a> StoppedValidator<'a> {
         member: MemberId,
     ) -> Result<Self, RecoveryError> {
         let disk = Arc::new(disk);
-        Self::resume_installation(Arc::clone(&disk), genesis, verifier, member)?;
+        Self::accept_genesis_file(Arc::clone(&disk), genesis, verifier, member, None)?;
         enter_generation(Arc::clone(&disk), genesis, verifier, member.to_address())?;
         Self::open_storage(disk, genesis, verifier, member)
     }
@@ -65,8 +79,13 @@ impl<'a> StoppedValidator<'a> {
         member: MemberId,
     ) -> Result<Self, RecoveryError> {
         let network = genesis.to_network();
-        let storage =
-            morrow_storage::open(disk, &network, member.to_address(), Options::default())?;
+        let storage = morrow_storage::open_verified(
+            disk,
+            &network,
+            member.to_address(),
+            Options::default(),
+            Some(verifier),
+        )?;
         Ok(Self {
             genesis,
             verifier,
@@ -78,7 +97,7 @@ impl<'a> StoppedValidator<'a> {
     }
 
     /// Durably ends the member's consensus votes in this generation, and returns its report. A
-    /// repeated call keeps the first `nonce` and `now_ms`, and reports the current heights.
+    /// repeated call keeps the first `nonce` and, if plausible, `now_ms`. It reports the current heights.
     ///
     /// From now on the validator takes blocks and casts stored votes only up to its reported height,
     /// or up to `catch_up_height`. Otherwise hostile members could release lost blocks one at a time,
@@ -89,6 +108,7 @@ impl<'a> StoppedValidator<'a> {
         now_ms: u64,
         catch_up_height: Height,
     ) -> Result<Report, RecoveryError> {
+        self.correct_prepared_time(now_ms)?;
         let mut end = self.end.unwrap_or(GenerationEnd {
             nonce: None,
             prepared_ms: now_ms,
@@ -123,6 +143,29 @@ impl<'a> StoppedValidator<'a> {
         })
     }
 
+    /// Restarts a prepared member's wait for its approval. Earlier proposals become too old for it.
+    pub fn renew_prepared_time(&mut self, now_ms: u64) -> Result<(), RecoveryError> {
+        self.end.map_or(Ok(()), |end| {
+            self.write_end(GenerationEnd {
+                prepared_ms: now_ms,
+                ..end
+            })
+        })
+    }
+
+    /// Returns the Unix time from which a prepared member waits for its approval.
+    pub fn get_prepared_ms(&self) -> Option<u64> {
+        self.end.map(|end| end.prepared_ms)
+    }
+
+    /// A time from a clock that was ahead would delay the approval by the whole error.
+    fn correct_prepared_time(&mut self, now_ms: u64) -> Result<(), RecoveryError> {
+        if self.get_prepared_ms() > Some(now_ms + self.network.parameters.clock_skew_ms) {
+            self.renew_prepared_time(now_ms)?;
+        }
+        Ok(())
+    }
+
     /// Succeeds if the member's admin may sign `generation`. After [`RecoveryError::MissingBlocks`],
     /// the validator fetches the kept blocks when it runs.
     pub fn check_proposal(
@@ -132,6 +175,7 @@ impl<'a> StoppedValidator<'a> {
         now_ms: u64,
     ) -> Result<(), RecoveryError> {
         generation.verify_succession(self.genesis, self.verifier)?;
+        self.correct_prepared_time(now_ms)?;
         let mut end = self.end.ok_or(RecoveryError::NotPrepared)?;
         (generation.find_report(self.member))
             .filter(|report| Some(report.nonce) == end.nonce)
@@ -140,7 +184,7 @@ impl<'a> StoppedValidator<'a> {
         self.check_consent(generation, consent)?;
         self.check_configuration(generation, consent)?;
         check_sender_indexes(&generation.sender_indexes, consent.sender_indexes)?;
-        self.check_id_expiry(end.prepared_ms, now_ms)?;
+        self.check_id_expiry(generation, end.prepared_ms, now_ms)?;
         // Unless the operator abandons them, the validator has no votes above the new limit.
         let kept_height = generation.get_kept_height();
         end.max_height = kept_height.max(self.get_voted_height());
@@ -153,7 +197,7 @@ impl<'a> StoppedValidator<'a> {
             return Err(RecoveryError::MissingBlocks { kept_height });
         }
         if !consent.allows_missing_blocks {
-            self.check_history(&kept.certified.header, consent.retention_ms)?;
+            self.check_history(&kept.certified.header, consent)?;
         }
         let segments = &generation.kept_segments;
         if *segments != read_segments(&self.network, reader, kept)
@@ -174,16 +218,40 @@ impl<'a> StoppedValidator<'a> {
         member: MemberId,
         consent: Consent,
     ) -> Result<(), RecoveryError> {
-        let mut validator = Self::open_storage(disk, genesis, verifier, member)?;
-        let (id, end) = (Some(validator.network.generation), validator.end);
-        let is_accepted =
-            LogRecord::find_generation(&validator.storage.restored.log).map(|it| it.id) == id
-                || end.is_some_and(|end| end.accepted_generation == id);
-        let Some(generation) = genesis.get_latest_generation().filter(|_| !is_accepted) else {
+        let disk = Arc::new(disk);
+        let entry = GenerationEntry::read(disk.clone(), genesis, verifier, member.to_address())?;
+        let Some(entry) = entry.filter(|it| it.is_log_outdated) else {
             return Ok(());
         };
-        // An approver may have caught up since, and so have helped to certify a later block.
-        validator.check_consent(generation, consent)?;
+        let (generation, id) = (entry.generation, Some(entry.generation.compute_id()));
+        let end = GenerationEnd::find_latest(&entry.votes);
+        if end.is_some_and(|end| end.accepted_generation == id) {
+            return Ok(());
+        }
+        let blocks = entry.inspect_blocks()?;
+        let is_abandoned = blocks
+            .last_header
+            .is_some_and(|it| blocks.is_abandoned(&it));
+        if !is_abandoned && blocks.last_header.is_some_and(|it| entry.is_new(&it)) {
+            // The blocks are newer than the vote log.
+            return Ok(());
+        }
+        let mut validator = Self::open_storage(disk, genesis, verifier, member)?;
+        let voted_height = validator.get_voted_height();
+        // The blocks of a sibling, or of an earlier generation, can differ below the kept height too.
+        let kept_height = generation.get_kept_height();
+        let is_other_branch = is_abandoned
+            && (validator.storage.reader.read_header(kept_height)?)
+                .is_none_or(|it| blocks.is_abandoned(&it));
+        if !is_other_branch {
+            // An approver may have caught up since, and so have helped to certify a later block.
+            validator.check_consent(generation, consent)?;
+        } else if consent.abandoned_height != Some(voted_height) {
+            return Err(RecoveryError::LaterBlocks {
+                kept_height,
+                voted_height,
+            });
+        }
         end.map_or(Ok(()), |end| {
             validator.write_end(GenerationEnd {
                 accepted_generation: id,
@@ -192,7 +260,34 @@ impl<'a> StoppedValidator<'a> {
         })
     }
 
-    /// Calls [`Self::accept_generation`] if `genesis` has reached a prepared member without that step,
+    /// Calls [`Self::accept_generation`] for a command that finds the generation in the genesis file.
+    pub fn accept_genesis_file(
+        disk: impl Disk + 'static,
+        genesis: &'a Genesis,
+        verifier: &'a LogVerifier,
+        member: MemberId,
+        abandoned_height: Option<Height>,
+    ) -> Result<(), RecoveryError> {
+        let consent = Consent {
+            abandoned_height,
+            ..Consent::default()
+        };
+        match Self::accept_generation(disk, genesis, verifier, member, consent) {
+            Err(RecoveryError::LaterBlocks {
+                kept_height,
+                voted_height,
+            }) => Err(RecoveryError::UnacceptedGeneration {
+                kept_height,
+                voted_height,
+            }),
+            result => result,
+        }
+    }
+
+    /// Precedes [`enter_generation`] in a validator's start, which needs no consent to abandon the blocks
+    /// of an ended generation. It fails for those of a sibling, which a quorum may still extend.
+    ///
+    /// It calls [`Self::accept_generation`] if `genesis` has reached a prepared member without that step,
     /// and abandons none of its blocks. Otherwise [`enter_generation`] would void an intact vote log.
     pub fn resume_installation(
         disk: impl Disk + Clone + 'static,
@@ -200,18 +295,26 @@ impl<'a> StoppedValidator<'a> {
         verifier: &'a LogVerifier,
         member: MemberId,
     ) -> Result<(), RecoveryError> {
-        let Some(report) = (genesis.get_latest_generation()).and_then(|it| it.find_report(member))
+        let Some(entry) =
+            GenerationEntry::read(disk.clone(), genesis, verifier, member.to_address())?
         else {
             return Ok(());
         };
-        let directory =
-            UnopenedDirectory::new(disk.clone(), &genesis.to_network(), member.to_address());
-        let end = GenerationEnd::find_latest(&directory.read_vote_log()?);
-        if end.and_then(|end| end.nonce) != Some(report.nonce) {
+        let nonce = GenerationEnd::find_latest(&entry.votes).and_then(|end| end.nonce);
+        let is_listed =
+            (entry.generation.find_report(member)).is_some_and(|it| Some(it.nonce) == nonce);
+        if !is_listed && !entry.is_sibling {
             return Ok(());
         }
         match Self::accept_generation(disk, genesis, verifier, member, Consent::default()) {
-            Err(RecoveryError::LaterBlocks { .. } | RecoveryError::OtherBlock { .. }) => Ok(()),
+            Err(RecoveryError::LaterBlocks { voted_height, .. }) if entry.is_sibling => {
+                Err(RecoveryError::SiblingBlocks(voted_height))
+            }
+            Err(RecoveryError::LaterBlocks { .. } | RecoveryError::OtherBlock { .. })
+                if !entry.is_sibling =>
+            {
+                Ok(())
+            }
             result => result,
         }
     }
@@ -229,21 +332,33 @@ impl<'a> StoppedValidator<'a> {
 
     /// A validator that is far behind fetches the latest blocks first, so its height does not show
     /// that it has the earlier ones.
-    fn check_history(
-        &self,
-        kept: &LogHeader,
-        retention_ms: Option<u64>,
-    ) -> Result<(), RecoveryError> {
+    fn check_history(&self, kept: &LogHeader, consent: Consent) -> Result<(), RecoveryError> {
         let reader = &self.storage.reader;
-        let Some(gap) = (reader.get_missing().into_iter()).rfind(|gap| *gap.start() < kept.height)
-        else {
-            return Ok(());
-        };
-        let age_ms = (reader.read_header(gap.end().plus(1))?).map_or(0, |next| {
-            kept.timestamp_ms.saturating_sub(next.header.timestamp_ms)
-        });
-        if retention_ms.is_none_or(|retention_ms| age_ms < retention_ms) {
-            return Err(RecoveryError::MissingHistory(gap));
+        let window_ms = self.network.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS;
+        let get_age_ms =
+            |next_ms: Option<u64>| next_ms.map_or(0, |it| kept.timestamp_ms.saturating_sub(it));
+        let is_retained = |age_ms| consent.retention_ms.is_none_or(|it| age_ms < it);
+        // Retention also prunes the blocks that an archive seems to have, whatever their age.
+        let first_height = reader.get_first_height();
+        let pruned = Some(Height(1)..=first_height.minus(1))
+            .filter(|it| !it.is_empty() && !consent.archived_ranges.is_empty());
+        let gaps = pruned.into_iter().chain(reader.get_missing()).rev();
+        for gap in gaps.filter(|gap| *gap.start() < kept.height) {
+            let next = reader.read_header(gap.end().plus(1))?;
+            let age_ms = get_age_ms(next.map(|it| it.header.timestamp_ms));
+            if !is_retained(age_ms) {
+                break;
+            }
+            let archived = (consent.archived_ranges.iter())
+                .find(|it| it.heights.contains(gap.end()))
+                .filter(|_| age_ms >= window_ms || *gap.end() < first_height)
+                .ok_or_else(|| RecoveryError::MissingHistory(gap.clone()))?;
+            let first_archived = *archived.heights.start();
+            if *gap.start() < first_archived && is_retained(get_age_ms(archived.first_timestamp_ms))
+            {
+                let heights = *gap.start()..=first_archived.minus(1);
+                return Err(RecoveryError::MissingHistory(heights));
+            }
         }
         Ok(())
     }
@@ -307,8 +422,20 @@ impl<'a> StoppedValidator<'a> {
 
     /// A payer may have signed a second id for a reference because an abandoned block had used up the
     /// first. The generation could order both, so it must start after they have expired.
-    fn check_id_expiry(&self, prepared_ms: u64, now_ms: u64) -> Result<(), RecoveryError> {
-        let latest_id_ms = prepared_ms + MAX_ID_LEAD_MS + self.network.parameters.clock_skew_ms;
+    fn check_id_expiry(
+        &self,
+        generation: &Generation,
+        prepared_ms: u64,
+        now_ms: u64,
+    ) -> Result<(), RecoveryError> {
+        // The clock may have been behind at `prepare`. Payers allow for blocks that are ahead of it.
+        let last_block = self.storage.restored.checkpoint.as_ref();
+        let ended_ms = (last_block.map(|it| &it.certified.header).into_iter())
+            .chain(generation.get_kept_header())
+            .map(|it| it.timestamp_ms)
+            .filter(|timestamp_ms| *timestamp_ms <= now_ms)
+            .fold(prepared_ms, u64::max);
+        let latest_id_ms = ended_ms + MAX_ID_LEAD_MS + self.network.parameters.clock_skew_ms;
         let earliest_ms =
             self.network.get_id_range(latest_id_ms).end() + self.network.get_max_ordinary_lag_ms();
         if self.genesis.is_production() && now_ms < earliest_ms {

@@ -80,6 +80,11 @@ impl Fixture {
     }
 }
 
+fn make_production(genesis: &mut Genesis) {
+    genesis.key_origin = KeyOrigin::Ceremony;
+    genesis.validators[0].name = "bank".to_owned();
+}
+
 fn get_change(generation: &mut Generation) -> &mut Change {
     &mut Arc::make_mut(&mut generation.configuration).change
 }
@@ -196,10 +201,7 @@ fn catch_up_after_an_interrupted_installation_withdraws_the_consent() {
 
 #[test]
 fn production_member_approves_only_once_the_slot_of_its_preparation_has_ended() {
-    let fixture = Fixture::with_genesis(|genesis| {
-        genesis.key_origin = KeyOrigin::Ceremony;
-        genesis.validators[0].name = "bank".to_owned();
-    });
+    let fixture = Fixture::with_genesis(make_production);
     let end_ms = NOW_MS + fixture.genesis.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS;
     let result = fixture.check_proposal_at(&fixture.generation, end_ms);
     assert!(
@@ -207,4 +209,21 @@ fn production_member_approves_only_once_the_slot_of_its_preparation_has_ended() 
         "{result:?}"
     );
     (fixture.check_proposal_at(&fixture.generation, end_ms + 60_000)).unwrap();
+}
+
+#[test]
+fn preparation_under_a_clock_that_is_ahead_delays_the_approval_only_by_one_wait() {
+    const CORRECT_MS: u64 = NOW_MS - 365 * 86_400_000;
+    let mut fixture = Fixture::with_genesis(make_production);
+    fixture.generation.min_timestamp_ms = CORRECT_MS;
+    let result = fixture.check_proposal_at(&fixture.generation, CORRECT_MS);
+    let Err(RecoveryError::UnexpiredIds { remaining_seconds }) = result else {
+        panic!("{result:?}");
+    };
+    assert!(
+        (300..400).contains(&remaining_seconds),
+        "{remaining_seconds}"
+    );
+    (fixture.check_proposal_at(&fixture.generation, CORRECT_MS + 1000 * remaining_seconds))
+        .unwrap();
 }

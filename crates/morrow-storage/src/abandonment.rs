@@ -7,7 +7,9 @@ use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use morrow_types::{CertifiedHeader, EpochRecord, Height, LogRecord, Network, ValidatorIndex};
+use morrow_types::{
+    CertifiedHeader, EpochRecord, Height, LogRecord, LogVerifier, Network, ValidatorIndex,
+};
 
 use crate::directory::{Directory, File};
 use crate::error::{Result, ignore_damage};
@@ -18,6 +20,7 @@ use crate::manifest::get_segment_name;
 use crate::permanent_log::{Contents, PermanentLog};
 use crate::recovery::{replay_segments, restore_checkpoint};
 use crate::store::Store;
+use crate::timestamps::truncate_timestamps;
 use crate::vote_log::read_vote_log;
 use crate::{ArchiveError, BlockReader, Disk, Options, VoteLog, batch_loss, export_archive};
 
@@ -25,6 +28,7 @@ use crate::{ArchiveError, BlockReader, Disk, Options, VoteLog, batch_loss, expor
 pub struct UnopenedDirectory {
     directory: Directory,
     network: Network,
+    verifier: Option<LogVerifier>,
 }
 
 /// What [`UnopenedDirectory::abandon_blocks`] has removed.
@@ -42,6 +46,15 @@ impl UnopenedDirectory {
         Self {
             directory: Directory::new(disk, network.id, Some(validator)),
             network: *network,
+            verifier: None,
+        }
+    }
+
+    /// Adds the `verifier` of [`crate::open_verified`].
+    pub fn with_verifier(self, verifier: &LogVerifier) -> Self {
+        Self {
+            verifier: Some(verifier.clone()),
+            ..self
         }
     }
 
@@ -61,6 +74,15 @@ impl UnopenedDirectory {
         Ok(restore_checkpoint(&blocks.reader.store)?.map(|block| block.certified))
     }
 
+    /// Returns the highest intact header that satisfies `predicate`, which must then hold for every
+    /// lower one.
+    pub fn find_last_header(
+        &self,
+        predicate: impl Fn(&CertifiedHeader) -> bool,
+    ) -> Result<Option<CertifiedHeader>> {
+        (self.replay_blocks(self.directory.to_read_only())?).find_last_header(predicate)
+    }
+
     /// Atomically replaces the vote log with `records`.
     pub fn replace_vote_log(&self, records: Vec<LogRecord>) -> Result<()> {
         // It names a view of the replaced log.
@@ -70,20 +92,45 @@ impl UnopenedDirectory {
 
     /// Archives and removes the blocks and handovers whose header `is_abandoned`, which must then
     /// hold for every higher one. It also removes all unordered batches and pending changes.
+    ///
+    /// An unreadable block can be the last copy of a kept one. So it is voided only above an abandoned
+    /// header, or above the first of `kept_heights` that agrees with all readable headers.
+    /// `kept_heights` are those of the generations that the directory may have missed.
     pub fn abandon_blocks(
         &self,
         is_abandoned: impl Fn(&CertifiedHeader) -> bool,
+        kept_heights: &[Height],
     ) -> Result<AbandonedBlocks, ArchiveError> {
         let mut epochs = Contents::<EpochRecord>::read(&self.directory)?;
         self.directory.sync()?;
         epochs.quarantine_damage(&self.directory)?;
         let blocks = self.replay_blocks(self.directory.clone())?;
-        let kept_height = blocks.find_kept_height(&is_abandoned)?;
+        let kept_height = (blocks.find_last_header(|it| !is_abandoned(it))?)
+            .map_or(Height(0), |it| it.header.height);
         let archive_names = blocks.archive_blocks_above(kept_height)?;
-        blocks.write_truncation(kept_height)?;
+
+        let (abandoned_handovers, kept_handovers): (Vec<_>, Vec<_>) = (epochs.records.iter())
+            .filter_map(|record| Some(record.get_handover()?.certified))
+            .partition(&is_abandoned);
+        let first_abandoned = (blocks.find_held_above(kept_height).map(|it| *it.start()))
+            .into_iter()
+            .chain(abandoned_handovers.iter().map(|it| it.header.height))
+            .filter(|height| *height > kept_height)
+            .min();
+        let is_below_abandoned = |height: &Height| first_abandoned.is_none_or(|it| *height < it);
+        let last_verified = (kept_handovers.iter().map(|it| it.header.height))
+            .filter(is_below_abandoned)
+            .fold(kept_height, Height::max);
+        let generation_end = (kept_heights.iter().copied())
+            .find(|height| *height >= last_verified && is_below_abandoned(height));
+        let last_height = generation_end.or(first_abandoned.map(|it| it.minus(1)));
+        if last_height.is_some() {
+            truncate_timestamps(&self.directory, generation_end.unwrap_or(last_verified).0)?;
+        }
+        blocks.write_truncation(last_height)?;
         // A repeated call needs the keys of these handovers for as long as their blocks are stored.
         epochs.records.retain(|record| {
-            (record.get_handover()).is_some_and(|handover| !is_abandoned(&handover.certified))
+            (record.get_handover()).is_some_and(|it| kept_handovers.contains(&it.certified))
         });
         PermanentLog::write_file(&self.directory, &epochs.records)?;
         Ok(AbandonedBlocks {
@@ -93,7 +140,8 @@ impl UnopenedDirectory {
     }
 
     fn replay_blocks(&self, directory: Directory) -> Result<ReplayedBlocks> {
-        let store = Arc::new(Store::new(directory, self.network, Options::default()));
+        let store = Store::new(directory, self.network, Options::default());
+        let store = Arc::new(store.with_verifier(self.verifier.as_ref())?);
         Ok(ReplayedBlocks {
             next_segment: replay_segments(&store)?.next_segment,
             reader: BlockReader { store },
@@ -107,23 +155,32 @@ struct ReplayedBlocks {
 }
 
 impl ReplayedBlocks {
-    fn find_kept_height(&self, is_abandoned: impl Fn(&CertifiedHeader) -> bool) -> Result<Height> {
-        let is_kept = |height| {
-            let header = self.reader.read_header(Height(height))?;
-            Ok(header.is_some_and(|header| !is_abandoned(&header)))
-        };
+    fn find_last_header(
+        &self,
+        predicate: impl Fn(&CertifiedHeader) -> bool,
+    ) -> Result<Option<CertifiedHeader>> {
+        let read_header = |height| self.reader.read_header(Height(height));
+        let is_match = |height| Ok(read_header(height)?.is_some_and(|it| predicate(&it)));
         // A damaged block leaves the catalog, so each repetition searches fewer blocks.
         loop {
-            if let Some(height) = ignore_damage(self.reader.store.find_last_block(is_kept))? {
-                return Ok(Height(height.unwrap_or(0)));
+            let header = (self.reader.store.find_last_block(is_match))
+                .and_then(|height| height.map_or(Ok(None), read_header));
+            if let Some(header) = ignore_damage(header)? {
+                return Ok(header);
             }
         }
     }
 
+    /// Returns the first range of held heights above `height`.
+    fn find_held_above(&self, height: Height) -> Option<RangeInclusive<Height>> {
+        let held = (self.reader.list_held().into_iter()).find(|it| *it.end() > height)?;
+        Some(height.plus(1).max(*held.start())..=*held.end())
+    }
+
     fn archive_blocks_above(&self, mut height: Height) -> Result<Vec<String>, ArchiveError> {
         let mut names = Vec::new();
-        while let Some(held) = (self.reader.list_held().into_iter()).find(|it| *it.end() > height) {
-            match self.write_archive(height.plus(1).max(*held.start())..=*held.end()) {
+        while let Some(held) = self.find_held_above(height) {
+            match self.write_archive(held.clone()) {
                 Ok(name) => {
                     names.push(name);
                     height = *held.end();
@@ -156,16 +213,21 @@ impl ReplayedBlocks {
         Ok(name)
     }
 
-    fn write_truncation(&self, kept_height: Height) -> Result<()> {
+    /// Voids the blocks above `last_height`, if that is set, and all unordered batches.
+    fn write_truncation(&self, last_height: Option<Height>) -> Result<()> {
         let (store, number) = (&self.reader.store, self.next_segment);
+        let first_height = self.reader.get_first_height();
+        // If every retained block is abandoned, the duplicate window below them must be fetched again.
+        let last_height = last_height.map(|it| if it < first_height { Height(0) } else { it });
         let start = SegmentStart {
-            height: kept_height,
+            height: last_height.unwrap_or(self.reader.get_height()),
             oldest_referenced_segment: number,
-            first_height: self.reader.get_first_height().min(kept_height.plus(1)),
+            first_height: last_height.map_or(first_height, |it| first_height.min(it.plus(1))),
         };
         let fill = |file: &mut LogFile| {
             file.append_value(FrameKind::SegmentStart, &start)?;
-            (file.append_value(FrameKind::Truncation, &kept_height)).map(drop)
+            let height = last_height.unwrap_or(Height(u64::MAX - 1));
+            (file.append_value(FrameKind::Truncation, &height)).map(drop)
         };
         LogFile::create(&store.directory, &get_segment_name(number), number, fill).map(drop)
     }

@@ -1,6 +1,7 @@
 //! A [`Disk`] bound to one validator: file names in errors, and the header of each log file.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -207,6 +208,16 @@ impl File {
 
     pub fn set_length(&self, length: u64) -> Result<()> {
         add_context(self.handle.set_length(length), "truncate", &self.name)
+    }
+
+    /// Durably overwrites `range` with zeros, or truncates the file if `range` reaches its end.
+    pub fn erase_range(&self, range: Range<u64>) -> Result<()> {
+        match self.get_length()? {
+            length if length <= range.start => {}
+            length if length <= range.end => self.set_length(range.start)?,
+            _ => self.write_at(range.start, &vec![0; (range.end - range.start) as usize])?,
+        }
+        self.sync()
     }
 
     pub fn preallocate(&self, length: u64) -> Result<()> {

@@ -120,3 +120,25 @@ pub(crate) fn write_index(
     }
     Ok(())
 }
+
+/// Durably invalidates the entries at `heights`, which would supply the timestamps of abandoned blocks.
+pub(crate) fn erase_index_entries(
+    directory: &Directory,
+    heights: RangeInclusive<u64>,
+) -> Result<()> {
+    for name in directory.list_files()? {
+        let Some(start) =
+            parse_index_name(&name).and_then(|it| it.checked_mul(HEIGHTS_PER_INDEX_FILE))
+        else {
+            continue;
+        };
+        let first = start.max(*heights.start());
+        let last = (start + (HEIGHTS_PER_INDEX_FILE - 1)).min(*heights.end());
+        if first <= last
+            && let Some(file) = directory.open_file(&name)?
+        {
+            file.erase_range(get_entry_offset(first)..get_entry_offset(last) + ENTRY_BYTES as u64)?;
+        }
+    }
+    Ok(())
+}

@@ -44,6 +44,7 @@ mod timestamps;
 mod unread_frames;
 mod vote_log;
 mod vote_serial;
+mod withdrawn_frames;
 
 pub use abandonment::{AbandonedBlocks, UnopenedDirectory};
 pub use archive::{
@@ -61,7 +62,8 @@ pub use lookup::{Lookup, Resolution};
 #[cfg(feature = "simulation")]
 pub use memory::{DiskFault, MemoryDisk};
 pub use open::{
-    Opened, count_segments_to_rebuild, initialize, open, open_reader, read_epochs, read_evidence,
+    Opened, count_segments_to_rebuild, initialize, open, open_reader, open_verified,
+    open_verified_reader, read_epochs, read_evidence,
 };
 pub use options::{ArchiveLink, Options, SpaceLevel};
 pub use reader::BlockReader;

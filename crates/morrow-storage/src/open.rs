@@ -4,7 +4,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use morrow_types::{
-    Checkpoint, EpochRecord, Evidence, LogRecord, Network, Restored, ValidatorIndex, View,
+    Checkpoint, EpochRecord, Evidence, LogRecord, LogVerifier, Network, Restored, ValidatorIndex,
+    View,
 };
 
 use crate::batch_loss::restore_loss_view;
@@ -73,11 +74,23 @@ pub fn open(
     validator: ValidatorIndex,
     options: Options,
 ) -> Result<Opened> {
+    open_verified(disk, network, validator, options, None)
+}
+
+/// Like [`open`]. With the `verifier` of the genesis file, no damage can bring back a block that a
+/// generation has abandoned.
+pub fn open_verified(
+    disk: impl Disk + 'static,
+    network: &Network,
+    validator: ValidatorIndex,
+    options: Options,
+    verifier: Option<&LogVerifier>,
+) -> Result<Opened> {
     let directory = Directory::new(disk, network.id, Some(validator));
-    match open_directory(directory.clone(), network, options, false) {
+    match open_directory(directory.clone(), network, options, verifier, false) {
         // The volume's free space does not show a user's quota. The second attempt is like a restart.
         Err(StorageError::Io { cause, .. }) if cause.kind() == ErrorKind::QuotaExceeded => {
-            open_directory(directory, network, options, true)
+            open_directory(directory, network, options, verifier, true)
         }
         result => result,
     }
@@ -87,6 +100,7 @@ fn open_directory(
     directory: Directory,
     network: &Network,
     options: Options,
+    verifier: Option<&LogVerifier>,
     is_quota_full: bool,
 ) -> Result<Opened> {
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
@@ -101,9 +115,9 @@ fn open_directory(
         || is_exhausted(Options::default())
         || directory.count_free_inodes()? < RESERVED_INODE_COUNT
     {
-        while free_space(&directory, network, options, &epochs.records)? {}
+        while free_space(&directory, network, options, verifier, &epochs.records)? {}
     }
-    let store = Arc::new(Store::new(directory.clone(), *network, options));
+    let store = Arc::new(Store::new(directory.clone(), *network, options).with_verifier(verifier)?);
     let mut replay = replay_segments(&store)?;
     let replayed_height = store.get_catalog().height;
     let checkpoint = restore_checkpoint(&store)?;
@@ -173,9 +187,10 @@ fn free_space(
     directory: &Directory,
     network: &Network,
     options: Options,
+    verifier: Option<&LogVerifier>,
     epochs: &[EpochRecord],
 ) -> Result<bool> {
-    let store = Store::new(directory.to_read_only(), *network, options);
+    let store = Store::new(directory.to_read_only(), *network, options).with_verifier(verifier)?;
     let replay = replay_segments(&store)?;
     for name in directory.list_files()? {
         if name.ends_with(".tmp") && is_storage_name(&name) {
@@ -232,8 +247,18 @@ pub fn count_segments_to_rebuild(disk: impl Disk + 'static, network: &Network) -
 
 /// Returns a reader of the blocks stored now. It writes nothing, so the validator may be running.
 pub fn open_reader(disk: impl Disk + 'static, network: &Network) -> Result<BlockReader> {
+    open_verified_reader(disk, network, None)
+}
+
+/// Like [`open_reader`], with the `verifier` of [`open_verified`].
+pub fn open_verified_reader(
+    disk: impl Disk + 'static,
+    network: &Network,
+    verifier: Option<&LogVerifier>,
+) -> Result<BlockReader> {
     let directory = Directory::new(disk, network.id, None);
-    let store = Arc::new(Store::new(directory, *network, Options::default()));
+    let store = Store::new(directory, *network, Options::default());
+    let store = Arc::new(store.with_verifier(verifier)?);
     replay_segments(&store)?;
     Ok(BlockReader { store })
 }

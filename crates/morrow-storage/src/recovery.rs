@@ -14,7 +14,7 @@ use crate::directory::File;
 use crate::error::{Result, ignore_damage};
 use crate::file_check::{FileCheck, list_deferred_files};
 use crate::frame::{FrameKind, Location};
-use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, write_index};
+use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, erase_index_entries, write_index};
 use crate::layout::{BlockHead, SegmentStart, decode_key_entry};
 use crate::log_file::{FIRST_FRAME_OFFSET, LogFile, scan_segment};
 use crate::manifest::{
@@ -66,6 +66,8 @@ pub(crate) struct Replay {
     pub report: ReplayReport,
     /// By height, the recoveries of the block that was replayed last.
     recoveries: RangeInclusiveMap<u64, LegacyRecoveries>,
+    /// The height of a [`FrameKind::Truncation`] that the index files do not reflect yet.
+    truncated_height: Option<u64>,
 }
 
 /// Fills the catalog. In a writable directory it also trims a torn tail and syncs what it finds.
@@ -99,6 +101,7 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
         may_lack_batches: manifest_segment.is_none(),
         report: ReplayReport::default(),
         recoveries: RangeInclusiveMap::new(),
+        truncated_height: None,
     };
     let open_segment = |number| {
         ignore_damage(store.directory.open_file(&get_segment_name(number))).map(Option::flatten)
@@ -129,6 +132,14 @@ pub(crate) fn replay_segments(store: &Store) -> Result<Replay> {
     }
     if manifest_segment.is_none() {
         exclude_abandoned_blocks(store, &replay.recoveries);
+    }
+    // A truncation is at the start of a segment, so the manifest reflects any in its own segment.
+    let report = &replay.report;
+    if manifest_segment.is_none()
+        || report.missing_segment_count > 0
+        || (report.damaged_segments.iter()).any(|name| parse_segment_name(name) > manifest_segment)
+    {
+        store.exclude_withdrawn_blocks()?;
     }
     replay.report.lost_files = file_check.mark_lost_blocks()?.into_iter().collect();
     Ok(replay)
@@ -183,6 +194,9 @@ fn replay_segment(
             replay.history.lengths.insert(segment, file.get_end());
         }
         intact_file = (!scan.is_damaged).then_some(file);
+        if let Some(height) = replay.truncated_height.take() {
+            erase_index_entries(directory, height + 1..=u64::MAX)?;
+        }
         write_index(directory, &entries)?;
         store.get_catalog_mut().trim_entries();
     }
@@ -226,6 +240,7 @@ fn apply_frame(
                 .ok()
                 .filter(|it| *it < u64::MAX)?;
             store.get_catalog_mut().truncate_blocks(height);
+            replay.truncated_height = Some(height);
             replay.recoveries.remove(height + 1..=u64::MAX);
             replay.first_files.index = replay
                 .first_files

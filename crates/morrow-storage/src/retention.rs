@@ -178,7 +178,7 @@ impl Pruner {
         for name in names.iter().filter(|name| !pinned_names.contains(*name)) {
             if let Some(number) = parse_index_name(name) {
                 // Clients need the timestamps of only f + 1 members, so a failure stops no pruning.
-                let _ = copy_timestamps(&store.directory, number);
+                let _ = copy_timestamps(store, number);
             }
             store.directory.remove_file(name)?;
         }

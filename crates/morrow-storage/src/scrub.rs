@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use morrow_types::{ClockState, Finality, Height};
+use morrow_types::{ClockState, Finality, HeaderClass, Height};
 use rangemap::RangeInclusiveSet;
 
 use crate::BlockReader;
@@ -81,6 +81,15 @@ impl BlockReader {
             let expected = expected_digest.replace(header.previous);
             if expected.is_some_and(|digest| digest != header.compute_digest()) {
                 break;
+            }
+            if expected.is_none()
+                && self.store.classify_header(&head.certified) == HeaderClass::Abandoned
+            {
+                let mut catalog = self.store.get_catalog_mut();
+                catalog.previously_held.remove(height..=height);
+                catalog.dropped.remove(height..=height);
+                (expected_digest, catalog.is_manifest_outdated) = (None, true);
+                continue;
             }
             let result = verify_pages(&self.store, (height, entry), 0, &mut { usize::MAX });
             if ignore_damage(result)?.is_none() {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
-use morrow_types::{Batch, BatchId, Height, MerkleTree, Network, TransferList};
+use morrow_types::{Batch, BatchId, Height, LogVerifier, MerkleTree, Network, TransferList};
 
 use crate::cache::Cache;
 use crate::catalog::Catalog;
@@ -37,6 +37,8 @@ pub(crate) struct Store {
     pub directory: Directory,
     pub network: Network,
     pub options: Options,
+    /// Set if a generation may have abandoned blocks whose frames are still in the segments.
+    pub verifier: Option<LogVerifier>,
     catalog: RwLock<Catalog>,
     /// A replaced block has a new location, so no entry is ever stale.
     heads: Cache<Location, Arc<LoadedHead>>,
@@ -52,6 +54,7 @@ impl Store {
             directory,
             network,
             options,
+            verifier: None,
             catalog: RwLock::new(Catalog::new()),
             heads: Cache::new(options.cache_bytes / 2),
             groups: Cache::new(options.cache_bytes / 2),

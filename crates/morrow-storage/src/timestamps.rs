@@ -13,6 +13,7 @@ use crate::directory::Directory;
 use crate::error::{Result, ignore_damage};
 use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
 use crate::index::{HEIGHTS_PER_INDEX_FILE, IndexEntry, get_index_name};
+use crate::store::Store;
 
 const TIMESTAMPS_NAME: &str = "timestamps.bin";
 const TIMESTAMP_BYTES: usize = 6;
@@ -21,15 +22,29 @@ const ENTRY_BYTES: usize = TIMESTAMP_BYTES + CHECKSUM_BYTES;
 static CREATION: Mutex<()> = Mutex::new(());
 
 /// Durably copies the timestamps of the index file `number`, if it exists.
-pub(crate) fn copy_timestamps(directory: &Directory, number: u64) -> Result<()> {
-    let Some(index) = directory.open_file(&get_index_name(number))? else {
+pub(crate) fn copy_timestamps(store: &Store, number: u64) -> Result<()> {
+    let Some(index) = store.directory.open_file(&get_index_name(number))? else {
         return Ok(());
     };
     let entries = IndexEntry::read_file(&index, number)?.into_iter();
+    let timestamps = entries.map(|(height, entry)| (height, entry.timestamp_ms));
     write_timestamps(
-        directory,
-        entries.map(|(height, entry)| (height, entry.timestamp_ms)),
+        &store.directory,
+        timestamps.filter(|(height, it)| !store.precedes_generation(*height, *it)),
     )
+}
+
+/// Durably erases the copied timestamps above `height`.
+pub(crate) fn truncate_timestamps(directory: &Directory, height: u64) -> Result<()> {
+    let offset = height.saturating_add(1).saturating_mul(ENTRY_BYTES as u64);
+    (directory.open_file(TIMESTAMPS_NAME)?).map_or(Ok(()), |it| it.erase_range(offset..u64::MAX))
+}
+
+impl Store {
+    /// Returns whether `timestamp_ms` is that of an abandoned block. Release 0.5.0 did not erase those.
+    fn precedes_generation(&self, height: u64, timestamp_ms: u64) -> bool {
+        (self.verifier.iter()).any(|it| timestamp_ms < it.get_min_timestamp_ms(Height(height)))
+    }
 }
 
 /// `timestamps` are pairs of a height and its timestamp, ascending. Those with 0 are ignored.
@@ -86,6 +101,11 @@ impl BlockReader {
     /// Returns 0 for each of `heights` whose timestamp is unknown.
     pub(crate) fn read_timestamps_ms(&self, heights: Range<u64>) -> Result<Vec<u64>> {
         let mut timestamps_ms = read_copied_timestamps(&self.store.directory, heights.clone())?;
+        for (height, timestamp_ms) in heights.clone().zip(&mut timestamps_ms) {
+            if self.store.precedes_generation(height, *timestamp_ms) {
+                *timestamp_ms = 0;
+            }
+        }
         let mut start = heights.start;
         while start < heights.end {
             let last_of_file =
@@ -97,6 +117,7 @@ impl BlockReader {
             for (height, entry) in run.zip(entries) {
                 if let Some(entry) = entry
                     && (height < catalog.first_height || catalog.held.contains(&height))
+                    && !self.store.precedes_generation(height, entry.timestamp_ms)
                 {
                     timestamps_ms[(height - heights.start) as usize] = entry.timestamp_ms;
                 }

@@ -19,6 +19,9 @@ use crate::{
 
 /// The format of a [`Generation`].
 pub const GENERATION_FORMAT_VERSION: u32 = 1;
+/// For how long a payer takes a new block as proof that its generation continues. No admin approves
+/// the next generation sooner after its validator has stopped voting.
+pub const MAX_BLOCK_RELIANCE_MS: u64 = 3_000;
 
 /// What a member says about its data directory, after it has stopped voting in the parent generation.
 #[derive(

@@ -38,6 +38,17 @@ impl<T: CertificateVerifier + ?Sized> HeaderVerifier for T {
     }
 }
 
+/// The result of [`LogVerifier::classify_header`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HeaderClass {
+    /// The header verifies under the trust table.
+    Kept,
+    /// No further handover can make the header valid.
+    Abandoned,
+    /// The header needs the key of a missing handover, which may itself be abandoned.
+    UnknownKey,
+}
+
 /// Validates a group key and prepares it for verification.
 pub type KeyLoader =
     Arc<dyn Fn(&GroupKey) -> Result<Arc<dyn CertificateVerifier>, KeyError> + Send + Sync>;
@@ -251,22 +262,41 @@ impl LogVerifier {
             .verify_certificate(&subject.to_statement(row.generation, false), signature)
     }
 
-    /// Returns whether an ended generation has certified the header, and a later one has abandoned it.
+    /// Decides whether the log has a stored header, whose certificate was valid when it was stored.
     /// `other_keys` are those of handovers that may be abandoned too.
-    pub fn is_abandoned(&self, certified: &CertifiedHeader, other_keys: &[GroupKey]) -> bool {
-        let state = self.get_state();
+    pub fn classify_header(
+        &self,
+        certified: &CertifiedHeader,
+        other_keys: &[GroupKey],
+    ) -> HeaderClass {
+        let (state, header) = (self.get_state(), &certified.header);
+        let row = state.table.get_last_row();
+        match state.verify_certified(certified) {
+            Ok(()) => return HeaderClass::Kept,
+            Err(ProofError::UnknownKey { .. })
+                if header.height > row.first_height && header.timestamp_ms >= row.handover_ms => {}
+            Err(_) => return HeaderClass::Abandoned,
+        }
         let mut ended = Vec::from_iter(state.table.get_rows().iter().map(|row| row.generation));
         ended.dedup();
         ended.pop();
         let other_keys = other_keys
             .iter()
             .filter_map(|key| (self.load_key)(key).ok());
-        state.verify_certified(certified).is_err()
-            && (state.keys.values().cloned().chain(other_keys)).any(|key| {
-                ended
-                    .iter()
-                    .any(|id| certified.verify_signature(*id, &*key).is_ok())
-            })
+        let is_ended = (state.keys.values().cloned().chain(other_keys)).any(|key| {
+            ended
+                .iter()
+                .any(|id| certified.verify_signature(*id, &*key).is_ok())
+        });
+        match is_ended {
+            true => HeaderClass::Abandoned,
+            false => HeaderClass::UnknownKey,
+        }
+    }
+
+    /// Returns the minimum block time of the generation that `height` selects.
+    pub fn get_min_timestamp_ms(&self, height: Height) -> u64 {
+        self.get_state().table.get_row(height).min_timestamp_ms
     }
 
     /// Applies [`TrustTable::merge`].

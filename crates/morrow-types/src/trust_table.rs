@@ -192,6 +192,13 @@ impl TrustTable {
         Height(rows.map(|row| row.first_height.0 - 1).min().unwrap_or(0))
     }
 
+    /// Returns the id of each generation after the first, with the last height that it has kept.
+    pub fn list_kept_heights(&self) -> Vec<(Digest, Height)> {
+        let generations = self.rows.chunk_by(|a, b| a.generation == b.generation);
+        let first_rows = generations.skip(1).map(|rows| &rows[0]);
+        Vec::from_iter(first_rows.map(|row| (row.generation, row.first_height.minus(1))))
+    }
+
     /// Returns whether `generation` is the latest generation or one of its ancestors.
     pub fn contains_generation(&self, generation: Digest) -> bool {
         self.rows.iter().any(|row| row.generation == generation)

@@ -6,5 +6,6 @@ mod age;
 mod chain;
 mod faults;
 mod format;
+mod restore;
 mod support;
 mod trust;

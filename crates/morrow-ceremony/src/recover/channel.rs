@@ -172,6 +172,12 @@ impl RecoveryChannel {
         self.write_file(&format_report_name(report.summary.member), report)
     }
 
+    /// Returns whether `member` has prepared in this channel to end `generation`.
+    pub(super) fn has_report(&self, member: MemberId, generation: Digest) -> bool {
+        (self.read_file::<Report>(&format_report_name(member)))
+            .is_ok_and(|it| it.generation == generation)
+    }
+
     pub(super) fn sign_report(&self, report: &Report, identity: &SigningKey) -> Result<()> {
         let (message, name) =
             encode_report(report.generation, &report.summary, identity.public_key());

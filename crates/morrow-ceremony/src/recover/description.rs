@@ -82,7 +82,7 @@ pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
             "wait for more reports. Or let every member run `morrow recover prepare --catch-up-to {voted_height}`, run its validator until it has that height, and prepare again"
         ),
         Some(RecoveryError::LaterBlocks { voted_height, .. }) => format!(
-            "they may have receipts. To keep them, every member runs `morrow recover prepare --catch-up-to {voted_height}` before a new proposal. To give them up, pass --abandon-up-to {voted_height}"
+            "they may have receipts. To keep them, every member runs `morrow recover prepare --catch-up-to {voted_height}` before a new proposal, with a genesis file that lacks this generation. To give them up, pass --abandon-up-to {voted_height}"
         ),
         Some(RecoveryError::MissingBlocks { .. }) => {
             "run the validator beside its peers until it has that height, stop it, and repeat this command".into()

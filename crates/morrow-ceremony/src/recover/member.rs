@@ -3,22 +3,33 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
 use morrow_node::{DirectoryGuard, OpenArchive, check_generation_time};
-use morrow_recovery::{Consent, StoppedValidator, enter_generation};
+use morrow_recovery::{ArchivedRange, Consent, StoppedValidator, enter_generation};
 use morrow_storage::{AbandonedBlocks, FileDisk, Options};
 use morrow_types::{
-    Configuration, Generation, Height, LogVerifier, MAX_ID_LEAD_MS, MemberId, MemberReport,
+    Configuration, Generation, Height, LogVerifier, MAX_BLOCK_RELIANCE_MS, MemberId, MemberReport,
 };
 
 use super::RecoveryChannel;
+use super::archived_blocks::{ARCHIVE_ADVICE, list_archived_ranges, restore_archived_blocks};
 use super::channel::read_unix_ms;
 use crate::files::replace_genesis_file;
 use crate::reconfigure::{AdminSigner, KeyStore, SigningOutcome};
 
-const ARCHIVE_ADVICE: &str = "cannot read the archive, which may have later blocks; to continue without them, remove [archive] from the configuration until the generation is installed";
+/// The operator's choices in [`RecoveringMember::prepare`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PrepareOptions {
+    /// See [`StoppedValidator::prepare`].
+    pub catch_up_height: Height,
+    /// Gives up the stored blocks that the genesis file's generation lacks, which end at this height.
+    pub abandoned_height: Option<Height>,
+    /// Gives up the archived blocks that cannot be restored, which end at this height.
+    pub abandoned_archive_height: Option<Height>,
+}
 
 /// What an admin approves beyond the default rules. See [`Consent`].
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +81,7 @@ impl RecoveringMember {
     pub fn prepare(
         &self,
         channel: &RecoveryChannel,
-        catch_up_height: Height,
+        options: PrepareOptions,
     ) -> Result<MemberReport> {
         if let Ok(id) = channel.read_generation().map(|it| it.compute_id()) {
             ensure!(
@@ -78,9 +89,27 @@ impl RecoveringMember {
                 "the channel's generation {id} is already installed, so nothing was changed. To end that generation too, use a new channel"
             );
         }
-        self.restore_archived_blocks().context(ARCHIVE_ADVICE)?;
+        let (genesis, verifier) = (&self.store.genesis, &self.store.verifier);
+        if let height @ Some(_) = options.abandoned_height {
+            let disk = self.disk.clone();
+            StoppedValidator::accept_genesis_file(
+                disk.clone(),
+                genesis,
+                verifier,
+                self.id,
+                height,
+            )?;
+            enter_generation(disk, genesis, verifier, self.id.to_address())?;
+        }
+        self.restore_archived_blocks(options.abandoned_archive_height)?;
         let (nonce, now_ms) = (Digest(rand::random()), read_unix_ms()?);
-        let report = (self.open_validator()?).prepare(nonce, now_ms, catch_up_height)?;
+        let mut validator = self.open_validator()?;
+        // The time of an earlier attempt may come from a wrong clock, or from a restored vote log.
+        if !channel.has_report(self.id, genesis.to_network().generation) {
+            validator.renew_prepared_time(now_ms)?;
+        }
+        let report = validator.prepare(nonce, now_ms, options.catch_up_height)?;
+        drop(validator);
         self.guard.renew_id()?;
         // The generation can name the configuration of any share.
         let entries = self
@@ -130,11 +159,13 @@ impl RecoveringMember {
         overrides: ApprovalOverrides,
         signer: &AdminSigner,
     ) -> Result<SigningOutcome> {
+        let archived_ranges = self.list_archived_ranges()?;
         let share = self.store.keys.find_share(&generation.configuration);
         let consent = Consent {
             abandoned_height: overrides.abandoned_height,
             share_configuration: share.map(|it| &*it.configuration),
-            retention_ms: self.find_required_history_ms().context(ARCHIVE_ADVICE)?,
+            retention_ms: self.store.config.get_retention_ms(),
+            archived_ranges: &archived_ranges,
             allows_missing_blocks: overrides.allows_missing_blocks,
             allows_other_segments: overrides.allows_other_segments,
             sender_indexes: overrides.sender_indexes,
@@ -144,7 +175,14 @@ impl RecoveringMember {
             "member {} has no share of the generation's key. Restore its key directory, or propose again with --configuration",
             self.id
         );
-        (self.open_validator()?).check_proposal(generation, consent, read_unix_ms()?)?;
+        let mut validator = self.open_validator()?;
+        validator.check_proposal(generation, consent, read_unix_ms()?)?;
+        // Until then, a gateway can still answer with a receipt that the generation withdraws.
+        let delay_ms = MAX_BLOCK_RELIANCE_MS + self.store.genesis.parameters.clock_skew_ms;
+        let now_ms = read_unix_ms()?;
+        let elapsed_ms = (validator.get_prepared_ms()).map_or(0, |it| now_ms.saturating_sub(it));
+        std::thread::sleep(Duration::from_millis(delay_ms.saturating_sub(elapsed_ms)));
+        drop(validator);
         self.guard.renew_id()?;
         (channel.get_approvals(generation)).add_signature(self.id, signer, Some(&self.store))
     }
@@ -185,37 +223,35 @@ impl RecoveringMember {
             .transpose()
     }
 
-    /// The archive outlives a lost or restored disk, and its blocks have receipts.
-    fn restore_archived_blocks(&self) -> Result<()> {
-        let Some(OpenArchive { archive, .. }) = self.open_archive()? else {
+    fn restore_archived_blocks(&self, abandoned_height: Option<Height>) -> Result<()> {
+        let Some(archive) = self.open_archive().context(ARCHIVE_ADVICE)? else {
             return Ok(());
         };
         // This moves the directory to the current generation.
         drop(self.open_validator()?);
-        let (network, address) = (self.store.genesis.to_network(), self.id.to_address());
-        let mut storage =
-            morrow_storage::open(self.disk.clone(), &network, address, Options::default())?;
-        if let Some(Height(height)) =
-            archive.restore_latest_blocks(&mut storage, &self.store.verifier)?
-        {
-            tracing::info!(height, "restored the latest blocks from the archive");
-        }
-        Ok(())
+        let (network, verifier) = (self.store.genesis.to_network(), &self.store.verifier);
+        let (disk, address) = (self.disk.clone(), self.id.to_address());
+        let mut storage = morrow_storage::open_verified(
+            disk,
+            &network,
+            address,
+            Options::default(),
+            Some(verifier),
+        )?;
+        restore_archived_blocks(&archive, &mut storage, verifier, abandoned_height)
     }
 
-    /// Returns the retention period, or only the duplicate window if the archive has the missing blocks.
-    fn find_required_history_ms(&self) -> Result<Option<u64>> {
-        if let Some(OpenArchive { archive, .. }) = self.open_archive()?
-            && let Some(gap) = self.open_validator()?.get_reader().get_missing().pop()
-        {
-            archive.load_coverage()?;
-            if archive.get_covered_heights()?.contains(&gap.end().0) {
-                return Ok(Some(
-                    self.store.genesis.parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS,
-                ));
-            }
+    /// Reads the archive only if the data directory lacks blocks.
+    fn list_archived_ranges(&self) -> Result<Vec<ArchivedRange>> {
+        let Some(archive) = self.open_archive().context(ARCHIVE_ADVICE)? else {
+            return Ok(Vec::new());
+        };
+        let validator = self.open_validator()?;
+        let reader = validator.get_reader();
+        if reader.get_missing().is_empty() && reader.get_first_height() == Height(1) {
+            return Ok(Vec::new());
         }
-        Ok(self.store.config.get_retention_ms())
+        list_archived_ranges(&archive).context(ARCHIVE_ADVICE)
     }
 
     fn open_validator(&self) -> Result<StoppedValidator<'_>> {

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
-use morrow_recovery::enter_generation;
+use morrow_recovery::{StoppedValidator, enter_generation};
 use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
 use morrow_service::sockets::bind_listener;
 use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
 use morrow_types::{
-    Configuration, Genesis, Height, KeyOrigin, LogVerifier, Network, ValidatorIndex, View,
+    Configuration, Genesis, Height, KeyOrigin, LogVerifier, MemberId, Network, ValidatorIndex, View,
 };
 use tokio::sync::mpsc;
 
@@ -80,7 +80,17 @@ impl Replica {
             settings.validator.unwrap_or(OBSERVER_OWNER),
         );
         let verifier = genesis.create_verifier()?;
-        let abandoned = enter_generation(disk.clone(), genesis, &verifier, owner)
+        let accept = |ValidatorIndex(id)| {
+            StoppedValidator::accept_genesis_file(
+                disk.clone(),
+                genesis,
+                &verifier,
+                MemberId(id),
+                None,
+            )
+        };
+        let abandoned = (settings.validator.map_or(Ok(()), accept))
+            .and_then(|()| enter_generation(disk.clone(), genesis, &verifier, owner))
             .with_context(|| format!("cannot open data directory {}", directory.display()))?;
         for archive in abandoned.unwrap_or_default().archive_names {
             tracing::warn!(
@@ -102,18 +112,19 @@ impl Replica {
                     .map_err(|_| anyhow!("the upload has panicked"))??,
             );
         }
-        let mut opened = morrow_storage::open(disk, &network, owner, options)
-            .map_err(|error| match error {
-                StorageError::WrongValidator {
-                    actual: OBSERVER_OWNER,
-                    ..
-                } => anyhow!("it belongs to an observer"),
-                StorageError::WrongValidator { actual, .. } => {
-                    anyhow!("it belongs to validator {actual}")
-                }
-                error => error.into(),
-            })
-            .with_context(|| format!("cannot open data directory {}", directory.display()))?;
+        let mut opened =
+            morrow_storage::open_verified(disk, &network, owner, options, Some(&verifier))
+                .map_err(|error| match error {
+                    StorageError::WrongValidator {
+                        actual: OBSERVER_OWNER,
+                        ..
+                    } => anyhow!("it belongs to an observer"),
+                    StorageError::WrongValidator { actual, .. } => {
+                        anyhow!("it belongs to validator {actual}")
+                    }
+                    error => error.into(),
+                })
+                .with_context(|| format!("cannot open data directory {}", directory.display()))?;
         log_damage(&opened.report);
         recover_records(&mut opened, genesis)?;
         let reader = Reader {

@@ -30,7 +30,7 @@ use crate::{StateFile, Timestamp};
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
 pub const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
 /// A network cannot be restored from backups between two reads that are this close in time.
-const MAX_UNCHECKED_GAP: Duration = Duration::from_secs(3);
+const MAX_UNCHECKED_GAP: Duration = Duration::from_millis(morrow_types::MAX_BLOCK_RELIANCE_MS);
 /// A block that has had no successor for this many intervals may be the last of its generation.
 const MAX_UNCHECKED_INTERVALS: u32 = 3;
 /// For how long a comparison that has timed out fails other recorded payments.

@@ -11,7 +11,12 @@ use crate::read_errors::{FIRST_BATCH_OFFSET, start_without_segment, write_block_
 fn abandon_blocks_above(disk: &MemoryDisk, kept_height: u64) -> Option<Vec<String>> {
     let directory = UnopenedDirectory::new(disk.clone(), &create_network(), VALIDATOR);
     let is_abandoned = |certified: &CertifiedHeader| certified.header.height.0 > kept_height;
-    Some(directory.abandon_blocks(is_abandoned).ok()?.archive_names)
+    Some(
+        directory
+            .abandon_blocks(is_abandoned, &[Height(kept_height)])
+            .ok()?
+            .archive_names,
+    )
 }
 
 fn write_blocks(count: usize, options: Options) -> MemoryDisk {

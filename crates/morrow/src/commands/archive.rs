@@ -9,7 +9,7 @@ use morrow_client::{ChainError, VerifiedBlock};
 use morrow_core::MAX_SYNC_WAIT;
 use morrow_crypto::{Digest, PublicKey};
 use morrow_keys::create_file_atomically;
-use morrow_storage::{FileDisk, export_archive, open_reader};
+use morrow_storage::{FileDisk, export_archive, open_verified_reader};
 use morrow_types::{Height, LogVerifier, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;
 
@@ -179,9 +179,10 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
     let reader = wait_for_height(
         arguments.to_height.or(arguments.from_height),
         || {
-            Ok(open_reader(
+            Ok(open_verified_reader(
                 FileDisk::open_read_only(&arguments.data_directory)?,
                 &network,
+                Some(&verifier),
             )?)
         },
         |reader| reader.get_height().0,

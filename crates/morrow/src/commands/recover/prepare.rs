@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use morrow_ceremony::recover::{RecoveringMember, RecoveryChannel};
+use morrow_ceremony::recover::{PrepareOptions, RecoveringMember, RecoveryChannel};
 use morrow_types::Height;
 
 use crate::output::print_line;
@@ -23,12 +23,22 @@ pub struct Arguments {
     /// Let the validator fetch and certify blocks up to HEIGHT when it runs [default: its own height]
     #[arg(long, value_name = "HEIGHT")]
     catch_up_to: Option<u64>,
+    /// Give up this validator's blocks that the genesis file's generation lacks, which end at HEIGHT
+    #[arg(long, value_name = "HEIGHT")]
+    abandon_up_to: Option<u64>,
+    /// Give up the archive's blocks that cannot be restored, which end at HEIGHT and may have receipts
+    #[arg(long, value_name = "HEIGHT")]
+    abandon_archived_up_to: Option<u64>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let report = RecoveringMember::open(&arguments.config)?.prepare(
         &RecoveryChannel::new(&arguments.channel),
-        Height(arguments.catch_up_to.unwrap_or(0)),
+        PrepareOptions {
+            catch_up_height: Height(arguments.catch_up_to.unwrap_or(0)),
+            abandoned_height: arguments.abandon_up_to.map(Height),
+            abandoned_archive_height: arguments.abandon_archived_up_to.map(Height),
+        },
     )?;
     print_line(format_args!(
         "Member {} has stopped voting. It has stored height {}, and voted up to height {}",

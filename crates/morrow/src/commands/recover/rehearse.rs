@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use morrow_ceremony::reconfigure::AdminSigner;
-use morrow_ceremony::recover::{ApprovalOverrides, RecoveringMember, RecoveryChannel};
+use morrow_ceremony::recover::{
+    ApprovalOverrides, PrepareOptions, RecoveringMember, RecoveryChannel,
+};
 use morrow_crypto::Digest;
 use morrow_node::{CONFIG_FILE_NAME, Config, GENESIS_FILE_NAME, get_validator_directory};
-use morrow_recovery::ProposalOptions;
+use morrow_recovery::{ProposalOptions, RecoveryError};
 use morrow_storage::{FileDisk, StorageError, open_reader};
 use morrow_types::{
     Configuration, Generation, Genesis, Height, MAX_MEMBER_IDS, MemberId, MemberReport, Network,
@@ -113,9 +115,23 @@ fn prepare_members(
     channel: &RecoveryChannel,
     catch_up_height: Height,
 ) -> Result<Vec<MemberReport>> {
-    (members.par_iter())
-        .map(|member| member.prepare(channel, catch_up_height))
-        .collect()
+    let prepare = |member: &RecoveringMember| {
+        let mut options = PrepareOptions {
+            catch_up_height,
+            ..PrepareOptions::default()
+        };
+        member.prepare(channel, options).or_else(|error| {
+            // The member has missed the previous generation, and its start would do the same.
+            let Some(RecoveryError::UnacceptedGeneration { voted_height, .. }) =
+                error.downcast_ref()
+            else {
+                return Err(error);
+            };
+            options.abandoned_height = Some(*voted_height);
+            member.prepare(channel, options)
+        })
+    };
+    members.par_iter().map(prepare).collect()
 }
 
 /// Runs the validators of `ids` until all have stored `height`, or until they make no progress.

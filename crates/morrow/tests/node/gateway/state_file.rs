@@ -228,7 +228,23 @@ fn reload_during_an_outage_does_not_change_whether_receipts_are_served() {
 
 #[test]
 fn gateway_that_missed_a_whole_recovery_withholds_a_lost_payment() {
-    let mut network = start_with_backups(&[]);
+    check_gateway_after_missed_recovery(start_with_backups(&[]));
+}
+
+/// With the default block interval, the gateway relies on a block for the full 3 s.
+#[test]
+fn gateway_that_missed_a_whole_recovery_withholds_a_lost_payment_of_one_second_blocks() {
+    let mut network = TestNetwork::reserve();
+    network.read_output(&format!(
+        "init --directory . --block-interval-ms 1000 --base-port {}",
+        network.base_port
+    ));
+    network.start_validators(0..4);
+    network.back_up_founders();
+    check_gateway_after_missed_recovery(network);
+}
+
+fn check_gateway_after_missed_recovery(mut network: TestNetwork) {
     let account = Account::generate(&network, "bank");
     let mut gateway = GatewayProcess::start(&network, &account, "");
     gateway.client.pay_until_acknowledged(1..=1);

@@ -29,7 +29,7 @@ impl TestNetwork {
     }
 
     /// Copies the data directories of the stopped founders, and starts them again.
-    fn back_up_founders(&mut self) {
+    pub fn back_up_founders(&mut self) {
         self.stop_founders(Signal::TERM);
         self.run_script("for path in validator-?; do cp -a $path/data $path/backup; done");
         self.start_validators(0..VALIDATOR_COUNT);

@@ -196,6 +196,27 @@ fn proposer_cannot_widen_the_segments_of_an_old_log() {
 }
 
 #[test]
+fn prepare_restarts_the_wait_only_in_a_new_channel() {
+    let network = TestNetwork::initialize(&[]);
+    let read_prepared_ms = || {
+        network.run_steps("prepare", 0..1);
+        network.read_json_file("channel/report-0.json")["summary"]["prepared_ms"].as_u64()
+    };
+    let first_ms = read_prepared_ms();
+    assert_eq!(read_prepared_ms(), first_ms);
+    network.run_script("rm -r channel; sleep 0.01");
+    assert!(read_prepared_ms() > first_ms);
+}
+
+#[test]
+fn approval_waits_until_no_gateway_relies_on_the_last_block() {
+    let network = TestNetwork::initialize(&[]);
+    let started_at = std::time::Instant::now();
+    network.read_output("recover rehearse --directory .");
+    assert!(started_at.elapsed().as_millis() > morrow_types::MAX_BLOCK_RELIANCE_MS.into());
+}
+
+#[test]
 fn repeated_propose_keeps_the_approved_generation() {
     let (network, id) = create_approved_network();
     network.run_steps(&format!("install --id {id}"), 0..2);
@@ -225,6 +246,20 @@ fn start_with_the_new_genesis_file_completes_the_installation() {
     network.check_common_log();
 }
 
+#[test]
+fn fill_with_the_new_genesis_file_keeps_the_prepared_vote_log() {
+    let (mut network, id) = create_approved_network();
+    network.run_steps(&format!("install --id {id}"), 0..2);
+    network.spawn_validators(0..2);
+    network.wait_for_unready_reason(0, "generation");
+    network.read_output(&format!(
+        "observe {} --genesis validator-0/genesis.json --data-directory validator-2/data --fill-validator 2 --to-height 1",
+        network.get_node_flag(0)
+    ));
+    network.run_steps(&format!("install --id {id}"), 2..3);
+    network.start_validators(2..3);
+}
+
 /// Member 3 and the observer have blocks of the first restore, and miss the second.
 #[test]
 fn second_restore_of_one_backup_abandons_the_generation_of_the_first() {
@@ -241,8 +276,17 @@ fn second_restore_of_one_backup_abandons_the_generation_of_the_first() {
 
     network.run_script("mv genesis.json first.json; rm -r validator-[0-2]; mv backup/* .");
     network.prepare_at_common_height(0..3);
-    network.complete_recovery(0..3, "");
+    let id = network.complete_recovery(0..3, "")["generation"].take();
     network.run_script("cp genesis.json validator-3");
+    let refusal = network.create_validator_command(3).output().unwrap();
+    assert_failure(&refusal, 1, "which may have receipts");
+    let message = String::from_utf8(refusal.stderr).unwrap();
+    let flag = message.rsplit_once("recover install ").unwrap().1;
+    let flag = flag.split_once('`').unwrap().0;
+    network.run_steps(
+        &format!("install --id {} {flag}", id.as_str().unwrap()),
+        3..4,
+    );
     network.start_validators(0..4);
     network.check_common_log();
     let observe = format!("{observe} {}", network.write_receipt("latest.json"));

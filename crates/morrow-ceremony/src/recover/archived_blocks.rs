@@ -1,0 +1,64 @@
+//! What a member's archive contributes to a recovery. It outlives a lost disk, and its blocks have receipts.
+
+use anyhow::{Context, Result, bail};
+use morrow_node::OpenArchive;
+use morrow_recovery::ArchivedRange;
+use morrow_storage::Opened;
+use morrow_types::{Height, LogPosition, LogVerifier};
+
+pub(super) const ARCHIVE_ADVICE: &str = "cannot read the archive, which may have later blocks than the data directory; repeat this command once it is available. To give up every block that only it has, remove [archive] from the configuration until the generation is installed";
+
+/// Stores the archive's latest blocks. Fails if it lists later ones, unless they end at `abandoned_height`.
+pub(super) fn restore_archived_blocks(
+    OpenArchive { archive, .. }: &OpenArchive,
+    storage: &mut Opened,
+    verifier: &LogVerifier,
+    abandoned_height: Option<Height>,
+) -> Result<()> {
+    let unknown =
+        (archive.list_unknown_generations(&verifier.get_table())).context(ARCHIVE_ADVICE)?;
+    let unknown = unknown.into_iter().max_by_key(|it| it.last_height);
+    let mut last_height = unknown.map(|it| it.last_height);
+    // That generation may have abandoned the blocks that this would restore.
+    if unknown.is_none() || abandoned_height.is_some() {
+        let restoration = archive
+            .restore_latest_blocks(storage, verifier)
+            .context(ARCHIVE_ADVICE)?;
+        if let Some(Height(height)) = restoration.restored_height {
+            tracing::info!(height, "restored the latest blocks from the archive");
+        }
+        last_height = last_height.max(restoration.unrestored_height);
+    }
+    let Some(last_height) = last_height.filter(|it| Some(*it) != abandoned_height) else {
+        return Ok(());
+    };
+    let cause = match unknown {
+        Some(generation) => format!(
+            "the archive has blocks of generation {} up to height {}, so the genesis file is outdated; take the current one from any member, ledger, observer or payer, and repeat this command",
+            generation.id, generation.last_height
+        ),
+        None => format!(
+            "the archive lists blocks up to height {last_height}, but damaged or missing objects let this validator restore only height {}; restore those objects, or run the validator beside a member that has the blocks, and repeat this command",
+            storage.reader.get_height()
+        ),
+    };
+    bail!(
+        "{cause}. Those blocks may have receipts. To give them up, pass --abandon-archived-up-to {last_height}"
+    )
+}
+
+/// Returns the archived blocks that are not known to be damaged.
+pub(super) fn list_archived_ranges(
+    OpenArchive { archive, .. }: &OpenArchive,
+) -> Result<Vec<ArchivedRange>> {
+    archive.load_coverage()?;
+    let ranges = archive.get_intact_heights()?.into_iter();
+    Ok(Vec::from_iter(ranges.map(|heights| {
+        let first_height = Height(heights.start);
+        let chunk = archive.read_chunk(LogPosition::from_height(first_height));
+        ArchivedRange {
+            heights: first_height..=Height(heights.end - 1),
+            first_timestamp_ms: (chunk.ok().flatten()).map(|it| it.certified.header.timestamp_ms),
+        }
+    })))
+}

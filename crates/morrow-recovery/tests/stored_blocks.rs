@@ -1,0 +1,383 @@
+//! Which stored blocks survive a generation, under faults of the disk and slips of the operator.
+
+#[allow(dead_code)]
+#[path = "../../morrow-storage/tests/storage/chain.rs"]
+mod chain;
+
+use morrow_crypto::{Bls, Digest, deal_keys};
+use morrow_recovery::*;
+use morrow_storage::{Disk, MemoryDisk, Opened, Options, open_verified};
+use morrow_types::*;
+use rustix::io::Errno;
+
+use self::chain::*;
+
+const MEMBER: MemberId = MemberId(VALIDATOR.0);
+const KEPT_HEIGHT: u64 = 6;
+const INTERVAL_MS: u64 = 10_000;
+const RECOVERY_MS: u64 = START_MS + 100 * INTERVAL_MS;
+const PAGE_BYTES: usize = 4096;
+
+fn deal_genesis() -> (Genesis, DevelopmentKeys) {
+    let parameters = Parameters {
+        block_interval_ms: INTERVAL_MS,
+        transfer_lifetime_ms: LIFETIME_MS,
+        ..Parameters::default()
+    };
+    Genesis::deal::<Bls>(4, 3, parameters, [1; 32])
+}
+
+/// Returns the first `block_count` blocks of the first generation.
+fn create_chain(block_count: u64) -> Chain {
+    let mut chain = Chain::new(deal_genesis().0.to_network());
+    chain.dealing = Some(deal_keys::<Bls>(4, 3, [1; 32]));
+    chain.add_blocks(block_count as usize, 2, INTERVAL_MS);
+    chain
+}
+
+/// Returns the kept blocks, and `block_count` blocks of the generation of `genesis`.
+fn continue_chain(genesis: &Genesis, block_count: usize) -> Chain {
+    let mut chain = create_chain(KEPT_HEIGHT);
+    chain.network = genesis.to_network();
+    chain.now_ms = genesis.get_latest_generation().unwrap().min_timestamp_ms;
+    chain.add_blocks(block_count, 1, INTERVAL_MS);
+    chain
+}
+
+/// Adds a handover to a fresh key, which the disk will lack, and blocks of that key.
+fn replace_group_key(chain: &mut Chain) {
+    let mut configuration = Configuration::from_genesis(&deal_genesis().0);
+    configuration.change.epoch = 9;
+    chain.add_handover(configuration);
+    chain.dealing = Some(deal_keys::<Bls>(4, 3, [2; 32]));
+    chain.add_blocks(4, 1, INTERVAL_MS);
+}
+
+/// Starts like a validator.
+fn start_validator(disk: &MemoryDisk, genesis: &Genesis, options: Options) -> Opened {
+    let verifier = genesis.create_verifier().unwrap();
+    StoppedValidator::resume_installation(disk.clone(), genesis, &verifier, MEMBER).unwrap();
+    enter_generation(disk.clone(), genesis, &verifier, VALIDATOR).unwrap();
+    open_verified(
+        disk.clone(),
+        &genesis.to_network(),
+        VALIDATOR,
+        options,
+        Some(&verifier),
+    )
+    .unwrap()
+}
+
+fn write_blocks(opened: &mut Opened, chain: &Chain, heights: impl IntoIterator<Item = u64>) {
+    for height in heights {
+        write_records(opened, &[chain.fetch_block(height)]);
+    }
+}
+
+fn create_disk_with_blocks(chain: &Chain) -> MemoryDisk {
+    let (disk, genesis) = (MemoryDisk::new(), deal_genesis().0);
+    morrow_storage::initialize(disk.clone(), &chain.network, VALIDATOR).unwrap();
+    let mut opened = start_validator(&disk, &genesis, create_small_options());
+    write_blocks(&mut opened, chain, 1..=chain.blocks.len() as u64);
+    disk
+}
+
+/// Prepares the member of `disk`, and returns a proposal in which the others report the same blocks.
+fn propose_from_disk(disk: &MemoryDisk, now_ms: u64) -> Generation {
+    let genesis = deal_genesis().0;
+    let verifier = genesis.create_verifier().unwrap();
+    let mut validator = StoppedValidator::open(disk.clone(), &genesis, &verifier, MEMBER).unwrap();
+    let report = validator
+        .prepare(Digest([1; 32]), now_ms, Height(0))
+        .unwrap();
+    let reports = [0, 1, 2].map(|id| {
+        let mut report = report.clone();
+        report.summary.member = MemberId(id);
+        report
+    });
+    propose_generation(
+        &genesis,
+        &verifier,
+        &reports,
+        &ProposalOptions::default(),
+        now_ms,
+    )
+    .unwrap()
+}
+
+fn sign_generation(generation: Generation) -> Genesis {
+    let (genesis, keys) = deal_genesis();
+    let approvals = Vec::from_iter((0..3).map(|id| AdminSignature {
+        member: MemberId(id),
+        signature: keys.identities[usize::from(id)].sign(&generation.get_approval_message()),
+    }));
+    let signed = SignedGeneration {
+        generation,
+        approvals,
+    };
+    (genesis.with_generation(signed, &genesis.create_verifier().unwrap())).unwrap()
+}
+
+/// Returns a genesis file whose generation keeps [`KEPT_HEIGHT`], and starts at `now_ms`.
+fn create_generation(now_ms: u64) -> Genesis {
+    sign_generation(propose_from_disk(
+        &create_disk_with_blocks(&create_chain(KEPT_HEIGHT)),
+        now_ms,
+    ))
+}
+
+fn list_files(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
+    let mut names = disk.list_files().unwrap();
+    names.retain(|name| name.starts_with(prefix));
+    names.sort();
+    names
+}
+
+/// Asserts that every header and timestamp of `opened` is that of `chain`, and that it has the kept blocks.
+fn assert_only_log_blocks(opened: &Opened, chain: &Chain) {
+    for height in 1..=chain.blocks.len() as u64 {
+        let expected = chain.get_block(height).certified;
+        let header = opened.reader.read_header(Height(height)).ok().flatten();
+        assert!(header.is_none_or(|it| it == expected), "height {height}");
+        let timestamp_ms = opened.reader.read_timestamp_ms(Height(height)).unwrap();
+        assert!(
+            timestamp_ms.is_none_or(|it| it == expected.header.timestamp_ms),
+            "height {height}"
+        );
+        let is_required = (opened.reader.get_first_height().0..=KEPT_HEIGHT).contains(&height);
+        assert!(header.is_some() || !is_required, "height {height}");
+    }
+}
+
+#[test]
+fn no_lost_page_of_the_generation_brings_an_abandoned_block_back() {
+    // The second generation precedes the abandoned blocks, so their timestamps prove nothing.
+    for now_ms in [RECOVERY_MS, START_MS + 7 * INTERVAL_MS] {
+        let (original, genesis) = (
+            create_disk_with_blocks(&create_chain(20)),
+            create_generation(now_ms),
+        );
+        let (old_manifest, old_count) = (
+            read_file(&original, "manifest"),
+            list_files(&original, "data-").len(),
+        );
+        let (chain, options) = (continue_chain(&genesis, 30), create_small_options());
+        write_blocks(
+            &mut start_validator(&original, &genesis, options),
+            &chain,
+            7..=36,
+        );
+        let name = list_files(&original, "data-").swap_remove(old_count);
+        let bytes = read_file(&original, &name);
+        assert!(bytes.len() > PAGE_BYTES);
+        for offset in (0..bytes.len()).step_by(PAGE_BYTES) {
+            for manifest in [
+                None,
+                Some(old_manifest.clone()),
+                Some(read_file(&original, "manifest")),
+            ] {
+                let (disk, mut bytes) = (original.take_snapshot(), bytes.clone());
+                bytes
+                    .iter_mut()
+                    .skip(offset)
+                    .take(PAGE_BYTES)
+                    .for_each(|it| *it = 0);
+                write_file(&disk, &name, &bytes);
+                disk.remove_file("manifest").unwrap();
+                manifest.inspect(|it| write_file(&disk, "manifest", it));
+                for _ in 0..2 {
+                    let opened = start_validator(&disk, &genesis, options);
+                    opened.reader.check_files().unwrap();
+                    assert_eq!(opened.reader.get_height(), Height(36));
+                    assert_only_log_blocks(&opened, &chain);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn pruned_gap_has_no_timestamp_of_an_abandoned_block() {
+    let genesis = create_generation(START_MS + 7 * INTERVAL_MS);
+    let (disk, chain) = (
+        create_disk_with_blocks(&create_chain(20)),
+        continue_chain(&genesis, 80),
+    );
+    let options = Options {
+        retention_ms: Some(1),
+        ..create_small_options()
+    };
+    // This stands for the copy from a deleted index file.
+    let reader = start_validator(&disk, &deal_genesis().0, create_small_options()).reader;
+    (reader.write_timestamps(15, &[START_MS + 15 * INTERVAL_MS])).unwrap();
+    drop(reader);
+    let mut opened = start_validator(&disk, &genesis, options);
+    write_blocks(&mut opened, &chain, 30..=86);
+    assert!(opened.reader.get_first_height() > Height(20));
+    assert_only_log_blocks(&opened, &chain);
+    assert!(
+        opened
+            .reader
+            .read_timestamp_ms(Height(KEPT_HEIGHT))
+            .unwrap()
+            .is_some()
+    );
+}
+
+#[test]
+fn timestamp_that_precedes_its_generation_is_unknown() {
+    let genesis = create_generation(RECOVERY_MS);
+    let reader = start_validator(&MemoryDisk::new(), &genesis, Options::default()).reader;
+    (reader.write_timestamps(KEPT_HEIGHT, &[START_MS, START_MS])).unwrap();
+    let timestamps = [0, 1].map(|it| reader.read_timestamp_ms(Height(KEPT_HEIGHT + it)).unwrap());
+    assert_eq!(timestamps, [Some(START_MS), None]);
+}
+
+#[test]
+fn read_error_during_the_entry_voids_no_kept_block() {
+    for block_count in [4, 20] {
+        let (chain, genesis) = (create_chain(block_count), create_generation(RECOVERY_MS));
+        let (disk, height) = (
+            create_disk_with_blocks(&chain),
+            block_count.min(KEPT_HEIGHT),
+        );
+        let digest = chain.get_block(height).certified.header.previous.0;
+        let find_head = |name: String| {
+            let offset =
+                (read_file(&disk, &name).windows(digest.len())).position(|it| it == digest)?;
+            Some((name, offset as u64))
+        };
+        let (name, offset) = list_files(&disk, "data-")
+            .into_iter()
+            .find_map(find_head)
+            .unwrap();
+        // This start lists every block in the manifest.
+        drop(start_validator(
+            &disk,
+            &deal_genesis().0,
+            create_small_options(),
+        ));
+        disk.fail_reads(&name, offset, Errno::IO, u64::MAX);
+        enter_generation(
+            disk.clone(),
+            &genesis,
+            &genesis.create_verifier().unwrap(),
+            VALIDATOR,
+        )
+        .unwrap();
+        disk.fail_reads(&name, offset, Errno::IO, 0);
+        let opened = start_validator(&disk, &genesis, create_small_options());
+        assert_eq!(opened.reader.get_height(), Height(height));
+    }
+}
+
+#[test]
+fn blocks_of_an_abandoned_key_are_archived_without_its_handover() {
+    let (mut chain, genesis) = (
+        create_chain(10),
+        create_generation(START_MS + 7 * INTERVAL_MS),
+    );
+    replace_group_key(&mut chain);
+    let disk = create_disk_with_blocks(&chain);
+    let opened = start_validator(&disk, &genesis, create_small_options());
+    assert_eq!(opened.reader.get_height(), Height(KEPT_HEIGHT));
+    assert!(list_files(&disk, "abandoned-")[0].ends_with("-7-15.archive"));
+}
+
+#[test]
+fn blocks_of_a_later_key_stay_without_its_handover_and_the_vote_log() {
+    let genesis = create_generation(RECOVERY_MS);
+    let (mut chain, disk) = (continue_chain(&genesis, 3), MemoryDisk::new());
+    replace_group_key(&mut chain);
+    write_blocks(
+        &mut start_validator(&disk, &genesis, Options::default()),
+        &chain,
+        1..=14,
+    );
+    disk.remove_file("votes.log").unwrap();
+    assert_eq!(
+        start_validator(&disk, &genesis, Options::default())
+            .reader
+            .get_height(),
+        Height(14)
+    );
+}
+
+#[test]
+fn command_abandons_no_block_without_consent() {
+    let (disk, genesis) = (
+        create_disk_with_blocks(&create_chain(9)),
+        create_generation(RECOVERY_MS),
+    );
+    let verifier = genesis.create_verifier().unwrap();
+    let error = StoppedValidator::open(disk.clone(), &genesis, &verifier, MEMBER).err();
+    assert!(error.unwrap().to_string().contains("--abandon-up-to 9"));
+    assert_eq!(
+        start_validator(&disk, &deal_genesis().0, Options::default())
+            .reader
+            .get_height(),
+        Height(9)
+    );
+    StoppedValidator::accept_genesis_file(disk, &genesis, &verifier, MEMBER, Some(Height(9)))
+        .unwrap();
+}
+
+#[test]
+fn start_abandons_no_block_of_a_sibling_generation() {
+    let [earlier, later] = [0, 1].map(|it| create_generation(RECOVERY_MS + it));
+    let (disk, verifier) = (
+        create_disk_with_blocks(&create_chain(KEPT_HEIGHT)),
+        later.create_verifier().unwrap(),
+    );
+    let resume = || StoppedValidator::resume_installation(disk.clone(), &later, &verifier, MEMBER);
+    drop(start_validator(&disk, &earlier, Options::default()));
+    resume().unwrap();
+    write_blocks(
+        &mut start_validator(&disk, &earlier, Options::default()),
+        &continue_chain(&earlier, 2),
+        7..=8,
+    );
+    assert!(matches!(
+        resume(),
+        Err(RecoveryError::SiblingBlocks(Height(8)))
+    ));
+}
+
+#[test]
+fn archive_waives_only_the_retained_blocks_that_it_has() {
+    let (chain, disk, genesis) = (create_chain(90), MemoryDisk::new(), deal_genesis().0);
+    let heights = (10..=12).chain(40..=90);
+    write_blocks(
+        &mut start_validator(&disk, &genesis, Options::default()),
+        &chain,
+        heights,
+    );
+    let (generation, verifier) = (
+        propose_from_disk(&disk, RECOVERY_MS),
+        genesis.create_verifier().unwrap(),
+    );
+    let cases = [
+        (1, None, None),
+        (20, None, Some((13, 19))),
+        (13, None, Some((1, 9))),
+        (20, Some(71), Some((13, 19))),
+        (20, Some(70), None),
+    ];
+    for (first_height, retained_count, expected) in cases {
+        let consent = Consent {
+            retention_ms: retained_count.map(|it| it * INTERVAL_MS),
+            archived_ranges: &[ArchivedRange {
+                heights: Height(first_height)..=Height(90),
+                first_timestamp_ms: Some(START_MS + first_height * INTERVAL_MS),
+            }],
+            ..Consent::default()
+        };
+        let mut validator =
+            StoppedValidator::open(disk.clone(), &genesis, &verifier, MEMBER).unwrap();
+        let missing = match validator.check_proposal(&generation, consent, RECOVERY_MS) {
+            Err(RecoveryError::MissingHistory(it)) => Some((it.start().0, it.end().0)),
+            result => result.map(|()| None).unwrap(),
+        };
+        assert_eq!(missing, expected, "{first_height}");
+    }
+}
