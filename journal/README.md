@@ -127,6 +127,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Overrides that work once](one-time-overrides.md)
 - [A conflict says whether the reference is paid](payment-conflicts.md)
 - [Deriving the payment state from the log](payment-engine.md)
+- [A gateway's attempt log](attempt-log.md)
 - [The payment gateway](payment-gateway.md)
 - [Derived accounts and keys in a token](payment-keys.md)
 - [Paying a reference once](payment-references.md)

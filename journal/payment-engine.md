@@ -34,7 +34,7 @@ A stopped command now blocks only the gateway's commits, so the timer that kille
 
 Only `--skip-pruned` and the rule for files need stored attempts. Commands still store theirs. The first plan had one mark for each slot, but a stopped command would then block a gateway within two slots.
 A gateway stores one mark at its start instead, and replaces it with its open attempts at a clean stop. After a kill, blocks are skipped only with a second confirmation.
-A file's check [asks for them](file-creation-time.md).
+A file's check [asks for them](file-creation-time.md). This caused four bugs, and an [attempt log](attempt-log.md) has replaced it.
 
 ## The reference window
 

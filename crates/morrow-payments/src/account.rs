@@ -4,14 +4,15 @@
 //! depends on the exact spelling, so the log tells the key's holder which spelling a transfer paid.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use morrow_client::VerifiedBlock;
 use morrow_crypto::{Digest, LabeledSigner, PublicKey};
-use morrow_types::{Network, Receipt, Transfer, TransferRef};
+use morrow_types::{Height, Network, Receipt, Transfer, TransferRef};
 use rayon::prelude::*;
 
 use crate::decision::Attempt;
@@ -33,10 +34,19 @@ pub struct Account {
     pub tag_key: TagKey,
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
+    log_gaps: OnceLock<Vec<LogGap>>,
     signer: Signer,
     /// The signatures that this process is sending, each with the hash of the reference that it commits
     /// to. Recognizing them here spares the engine's thread a signature for each payment.
     in_flight: Mutex<HashMap<SignaturePrefix, u64>>,
+}
+
+/// The block times between a generation's last kept block and its first one.
+#[derive(Clone)]
+pub struct LogGap {
+    /// That of the generation's first block.
+    pub height: Height,
+    pub times_ms: Range<u64>,
 }
 
 enum Signer {
@@ -81,8 +91,19 @@ impl Account {
             tag_key,
             signer,
             requires_generation: AtomicBool::new(false),
+            log_gaps: OnceLock::new(),
             in_flight: Mutex::default(),
         })
+    }
+
+    /// Only the first call has an effect.
+    pub fn set_log_gaps(&self, gaps: Vec<LogGap>) {
+        self.log_gaps.get_or_init(|| gaps);
+    }
+
+    /// Returns those of the known generations, oldest first.
+    pub fn get_log_gaps(&self) -> &[LogGap] {
+        self.log_gaps.get().map_or(&[], Vec::as_slice)
     }
 
     /// Returns whether the spellings of a reference share a tag.

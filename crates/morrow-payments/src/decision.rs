@@ -8,7 +8,7 @@ use crate::id::{Tag, get_tag};
 use crate::payment::truncate_digest;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{
-    Order, Origin, PassedDeadline, PaymentPolicy, PolicyViolation, Reference, Refusal,
+    Order, Origin, PassedDeadline, PaymentPolicy, PolicyViolation, Reference, Refusal, Timestamp,
     UnknownResult,
 };
 
@@ -110,6 +110,19 @@ pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
     let tag = match resolve_reference(engine, &order.reference)? {
         Resolution::Found(entry, is_exact) => return decide_repeat(engine, order, entry, is_exact),
         Resolution::Unused(tag) => tag,
+        Resolution::Suspended(entry) => {
+            let end = Timestamp(
+                *engine
+                    .account
+                    .network
+                    .get_id_range(entry.id.get_created_ms())
+                    .end(),
+            );
+            return Ok(Decision::Unknown(UnknownResult::WithdrawnId {
+                id: entry.id,
+                end,
+            }));
+        }
         Resolution::UnknownSpelling(entry) => {
             return refuse(refuse_unknown_spelling(&entry)?, false);
         }
@@ -188,8 +201,24 @@ pub fn find_state(
     reference: &Reference,
     origin: Origin,
 ) -> Result<Option<ReferenceState>> {
+    look_up_state(engine, reference, Some(origin))
+}
+
+/// Like [`find_state`], but a forgotten payment counts as absent.
+pub fn find_recorded_state(
+    engine: &mut Engine,
+    reference: &Reference,
+) -> Result<Option<ReferenceState>> {
+    look_up_state(engine, reference, None)
+}
+
+fn look_up_state(
+    engine: &mut Engine,
+    reference: &Reference,
+    origin: Option<Origin>,
+) -> Result<Option<ReferenceState>> {
     let entry = match resolve_reference(engine, reference)? {
-        Resolution::Found(entry, _) => entry,
+        Resolution::Found(entry, _) | Resolution::Suspended(entry) => entry,
         Resolution::OtherSpelling { other, .. } if is_ambiguous(&other) => {
             return Ok(Some(ReferenceState::Refused(Refusal::OtherSpelling(
                 other.reference,
@@ -208,17 +237,20 @@ pub fn find_state(
         }
         Resolution::OtherSpelling { other, .. } if has_competed(&other, reference) => other,
         _ => {
-            let refusal = engine.check_window(origin);
+            let refusal = origin.and_then(|it| engine.check_window(it));
             return Ok(Some(
                 refusal.map_or(ReferenceState::Absent, ReferenceState::Refused),
             ));
         }
     };
-    Ok(match (check_network(engine, &entry), entry.settlement) {
-        (Some(refusal), _) => Some(ReferenceState::Refused(refusal)),
-        (None, Some(settlement)) => Some(ReferenceState::Paid(settlement)),
-        (None, None) => (!entry.needs_proof).then_some(ReferenceState::Attempted),
-    })
+    let reuse = engine.check_reuse(&entry, origin.unwrap_or(Origin::Program))?;
+    Ok(
+        match (check_network(engine, &entry).or(reuse), entry.settlement) {
+            (Some(refusal), _) => Some(ReferenceState::Refused(refusal)),
+            (None, Some(settlement)) => Some(ReferenceState::Paid(settlement)),
+            (None, None) => (!entry.needs_proof).then_some(ReferenceState::Attempted),
+        },
+    )
 }
 
 /// Decides an order whose reference has `entry`, and names an entry that came from the log.
@@ -234,6 +266,12 @@ fn decide_repeat(
             is_final: true,
         });
     }
+    if let Some(refusal) = engine.check_reuse(&entry, order.origin)? {
+        return Ok(Decision::Refused {
+            refusal,
+            is_final: false,
+        });
+    }
     let refusal = check_contents(&entry, order).or_else(|| {
         let created = order.origin.get_file_time()?;
         engine.describe_entry(&entry).check_repeated_row(created)
@@ -242,18 +280,17 @@ fn decide_repeat(
         let is_final = entry.settlement.is_some();
         return Ok(Decision::Refused { refusal, is_final });
     }
-    let Some(settlement) = entry.settlement else {
-        return Ok(Decision::Send(Attempt {
-            id: entry.id,
-            is_recorded: true,
-            is_exact: entry.is_exact,
-            needs_proof: entry.needs_proof,
-        }));
+    let attempt = Attempt {
+        id: entry.id,
+        is_recorded: true,
+        is_exact: entry.is_exact || (is_exact && entry.reference.is_none()),
+        needs_proof: entry.needs_proof,
     };
+    let decision = (entry.settlement).map_or(Decision::Send(attempt), Decision::Paid);
     if entry.reference.is_none() {
         name_entry(engine, entry, &order.reference, is_exact);
     }
-    Ok(Decision::Paid(settlement))
+    Ok(decision)
 }
 
 fn check_contents(entry: &Entry, order: &Order) -> Option<Refusal> {

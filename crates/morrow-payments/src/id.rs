@@ -103,6 +103,10 @@ impl SlotSchedule {
         }
     }
 
+    pub fn get_length_ms(&self) -> u64 {
+        self.length_ms
+    }
+
     /// Returns the slot that contains the block time `timestamp_ms`.
     pub fn get_slot(&self, timestamp_ms: u64) -> u64 {
         timestamp_ms.saturating_sub(self.offset_ms) / self.length_ms

@@ -46,7 +46,7 @@ mod timestamp;
 pub use conflict::Conflict;
 pub use decimal::{DecimalError, format_amount, parse_decimal_amount};
 pub use decision::ReferenceState;
-pub use engine::{LostPayment, Settlement};
+pub use engine::{GenerationStart, LostPayment, MIN_REFERENCE_WINDOW, Settlement};
 pub use file_payment::{Chunk, FilePayment};
 pub use id::create_tag_signature;
 pub use log::{LogImport, LogSpan};
@@ -58,7 +58,7 @@ pub use policy::{PaymentPolicy, PolicyViolation};
 pub use readiness::UnreadyCause;
 pub use reference::{MAX_REFERENCE_BYTES, Reference, ReferenceError};
 pub use rotation::Predecessor;
-pub use state_file::{StateFile, defer_suspension};
+pub use state_file::{Omissions, StateFile, defer_suspension};
 pub use status::{
     NextAction, PassedDeadline, PaymentStatus, ReferenceStatus, Refusal, UnknownResult,
 };

@@ -15,6 +15,10 @@ pub enum Resolution {
     Unused(Tag),
     /// The reference's entry. The flag tells whether its signature commits to this spelling.
     Found(Entry, bool),
+    /// The reference's attempt under its own tag, after a generation has withdrawn the payment of the shared
+    /// tag. Sending it could pay twice with a copy that takes the shared tag, and taking that tag could with
+    /// a replay of the attempt.
+    Suspended(Entry),
     /// Another spelling has the entry of the shared tag or a random id, and the reference has none.
     OtherSpelling { other: Entry, own_tag: Tag },
     /// Some spelling is paid, and neither the record nor the signature tells which.
@@ -39,15 +43,19 @@ pub fn resolve_reference(engine: &mut Engine, reference: &Reference) -> Result<R
     let mut entries = list_random_id_entries(engine, &normalized)?;
     entries.extend(shared.filter(|entry| !entry.has_random_id()));
     // A payment under its own tag can outlast that of the shared tag, if that is forgotten or withdrawn.
-    let network = &engine.account.network;
-    if entries.is_empty() && !engine.can_forget_payments() && network.generation == network.id {
+    let is_first_generation = engine.account.network.generation == engine.account.network.id;
+    if entries.is_empty() && !engine.can_forget_payments() && is_first_generation {
         return Ok(Resolution::Unused(shared_tag));
     }
     let own_tag = engine.account.tag_key.derive_spelling_tag(reference);
-    if let Some(entry) = engine.get_entry(&own_tag)?
-        && (entry.settlement.is_some() || !entries.is_empty())
-    {
-        return Ok(Resolution::Found(entry, true));
+    if let Some(entry) = engine.get_entry(&own_tag)? {
+        let has_payment = (entries.iter().chain([&entry])).any(|it| it.settlement.is_some());
+        if !has_payment && !is_first_generation && !entry.needs_proof {
+            return Ok(Resolution::Suspended(entry));
+        }
+        if has_payment || !entries.is_empty() {
+            return Ok(Resolution::Found(entry, true));
+        }
     }
     // A payment decides before an attempt, and then this network before another.
     entries.sort_by_key(|it| (it.settlement.is_none(), it.network_number != network_number));
@@ -102,7 +110,7 @@ fn has_trimmed_spelling(entry: &Entry, reference: &Reference) -> bool {
     (entry.reference.as_ref()).is_some_and(|it| it.as_str().trim() == reference.as_str().trim())
 }
 
-fn is_signed_for(engine: &Engine, entry: &Entry, reference: Option<&Reference>) -> bool {
+pub fn is_signed_for(engine: &Engine, entry: &Entry, reference: Option<&Reference>) -> bool {
     let network_id = engine.get_network(entry.network_number).id;
     (entry.transfer.as_ref()).is_some_and(|it| {
         engine

@@ -86,6 +86,10 @@ pub enum Refusal {
         "may have been paid before the reference window, so it needs a creation time of at least {0}. Search your ledger for an older payment, and never change its time"
     )]
     OutsideWindow(Timestamp),
+    #[error(
+        "was used at {0}, which is too far from its creation time, so that may be another payment. A new use of the reference is paid once the reference window has forgotten that one. For an older use, search your ledger"
+    )]
+    ReusedReference(Timestamp),
     #[error("was paid on network {0}, and a key pays a reference once")]
     PaidOnOtherNetwork(Digest),
     #[error(
@@ -157,7 +161,7 @@ impl Refusal {
             Self::UnresolvedAttempt(_) => ("other_contents", Unknown),
             Self::UnknownSpelling(_) => ("unknown_spelling", Unknown),
             Self::OtherSpelling(_) | Self::ForbiddenSpelling(_) => ("other_spelling", Unknown),
-            Self::OutsideWindow(_) => ("outside_window", Unknown),
+            Self::OutsideWindow(_) | Self::ReusedReference(_) => ("outside_window", Unknown),
             Self::PaidOnOtherNetwork(_) => ("other_network", Paid),
             Self::UnknownOnOtherNetwork(_) => ("other_network", Unknown),
             Self::Interrupted(_) => ("interrupted_payment", Unknown),
@@ -227,6 +231,10 @@ pub enum UnknownResult {
     )]
     EarlyId(TransferId),
     #[error(
+        "its id {id} from before the generation can be ordered until {end}, so it gets no other id before then"
+    )]
+    WithdrawnId { id: TransferId, end: Timestamp },
+    #[error(
         "the file's creation time {created} is after the latest block's time {latest}, so nothing was submitted. Check that time and its time zone"
     )]
     FileAfterLatestBlock {
@@ -263,6 +271,7 @@ impl UnknownResult {
             | Self::TooManyAttempts(_)
             | Self::LogUnavailable(_)
             | Self::BeforeCutover { .. }
+            | Self::WithdrawnId { .. }
             | Self::RequestAfterLatestBlock { .. }
             | Self::ConflictingAttempt(_) => Some(NextAction::Retry),
             Self::Blocked(_)

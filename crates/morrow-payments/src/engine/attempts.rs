@@ -28,7 +28,7 @@ pub struct Attempts {
     recorded: HashMap<Tag, Box<Entry>>,
     /// The stored value of each tag that has changed in `recorded`.
     originals: HashMap<Tag, Option<Box<Entry>>>,
-    /// Those that only this process knows. One in `recorded` hides that of its tag.
+    /// Those that this service has appended to its attempt log. One in `recorded` hides that of its tag.
     deferred: HashMap<Tag, Box<Entry>>,
     /// The further keys of the attempts with random ids, removed ones included.
     random_id_keys: BTreeSet<(IndexKey, Tag)>,
@@ -87,6 +87,45 @@ impl Attempts {
             let original = self.recorded.insert(tag, attempt.into());
             self.originals.entry(tag).or_insert(original);
         }
+    }
+
+    /// Makes the next commit store `attempt`, unless a recorded one of its tag supersedes it.
+    pub fn record(&mut self, attempt: Entry) {
+        let attempt = Entry {
+            is_deferred: false,
+            ..attempt
+        };
+        match self.recorded.get(&attempt.tag) {
+            Some(recorded) if recorded.id == attempt.id => {
+                let mut merged = (**recorded).clone();
+                if merged.add_spellings(&attempt) {
+                    self.replace(merged);
+                }
+            }
+            // An id is signed only after the earlier ones of its tag have expired.
+            Some(recorded) if recorded.id.get_created_ms() > attempt.id.get_created_ms() => {}
+            _ => self.insert(attempt),
+        }
+    }
+
+    /// Returns the attempt of `tag`. A deferred copy then outlasts a failed commit or another version.
+    pub fn defer(&mut self, tag: &Tag) -> Option<&Entry> {
+        // A copy of an attempt that needs a proof would outlast the user's decision too.
+        if let Some(recorded) = self.recorded.get(tag).filter(|it| !it.needs_proof) {
+            let mut copy = recorded.clone();
+            copy.is_deferred = true;
+            if let Some(previous) = self.deferred.get(tag).filter(|it| it.id == copy.id) {
+                copy.add_spellings(previous);
+            }
+            self.deferred.insert(*tag, copy);
+        }
+        self.get(tag)
+    }
+
+    pub fn list_deferred(&self) -> Vec<Entry> {
+        let mut attempts = Vec::from_iter(self.deferred.values().map(|it| (**it).clone()));
+        attempts.sort_unstable_by_key(|it| it.row_id);
+        attempts
     }
 
     pub fn remove(&mut self, tag: &Tag, id: TransferId) {

@@ -1,88 +1,123 @@
-//! Lets a service send attempts that are not stored.
+//! Lets a service send attempts without the state file's write lock.
 //!
-//! The log decides every attempt, so its record matters only for skipping blocks and for the check of a
-//! file. A service therefore stores one mark instead. It stores its open attempts when a file asks for them,
-//! and when it stops. After a kill, both must wait until the cursor has passed every id that it may have signed.
+//! A service appends each attempt to its own *attempt log* before it sends it. Its *mark* in the summary
+//! names the first segment of that log whose attempts the state file may lack, so another process can
+//! import them. If a marked log is missing or damaged, as beside a backup or after a service of release
+//! 0.5.0, files and skips wait until the cursor has passed every id that the service may have signed.
 
 use anyhow::Result;
 
 use super::{Engine, Entry};
+use crate::id::Tag;
 
 /// How far block time can be ahead of both a recent block and the local clock.
 const MAX_CLOCK_LAG_MS: u64 = 30_000;
 
+/// The value of this process's mark.
+#[derive(Clone, Copy)]
+pub struct Service {
+    id: u64,
+    first_segment: u64,
+}
+
+/// What has been read from the attempt log of another service.
+#[derive(Clone, Default)]
+pub struct LoggedAttempts {
+    /// Oldest first.
+    pub attempts: Vec<Entry>,
+    /// False if a segment is missing or damaged.
+    pub is_complete: bool,
+}
+
 impl Engine {
-    /// `service_id` must be random.
-    pub fn set_service_id(&mut self, service_id: u64) {
-        self.service_id.get_or_insert(service_id);
+    /// `id` must be random, and segment 0 of its attempt log must exist.
+    pub fn set_service_id(&mut self, id: u64) {
+        self.service.get_or_insert(Service {
+            id,
+            first_segment: 0,
+        });
     }
 
     /// Returns whether this service's mark is stored.
     pub fn can_defer_attempts(&self) -> bool {
         let summaries = [&self.summary, &self.stored_summary];
-        (self.service_id).is_some_and(|id| {
+        (self.service).is_some_and(|service| {
             summaries
                 .iter()
-                .all(|it| it.service_marks.contains_key(&id))
+                .all(|it| it.service_marks.contains_key(&service.id))
         })
     }
 
     pub fn needs_service_mark(&self) -> bool {
-        self.service_id.is_some() && !self.can_defer_attempts()
+        self.service.is_some() && !self.can_defer_attempts()
     }
 
     /// It also names the file's network, which must be stored before any payment.
     pub fn add_service_mark(&mut self) -> Result<()> {
-        if self.find_blocking_condition()?.is_none() {
-            let count = self.summary.attempt_request_count;
-            if let Some(id) = self.service_id {
-                self.summary.service_marks.entry(id).or_insert(count);
-            }
+        if self.find_blocking_condition()?.is_none()
+            && let Some(Service { id, first_segment }) = self.service
+        {
+            self.summary.service_marks.insert(id, first_segment);
+            self.store_deferred_attempts()?;
         }
         Ok(())
     }
 
     /// Replaces this service's mark with its attempts.
     pub fn remove_service_mark(&mut self) -> Result<()> {
-        match self
-            .service_id
-            .and_then(|id| self.summary.service_marks.remove(&id))
-        {
-            Some(_) => self.store_deferred_attempts(),
-            None => Ok(()),
+        if let Some(service) = self.service {
+            self.summary.service_marks.remove(&service.id);
         }
+        self.store_deferred_attempts()
     }
 
-    /// Asks every service to store its attempts, and returns the number of this request.
-    pub fn request_attempts(&mut self) -> u64 {
-        self.summary.attempt_request_count += u64::from(!self.summary.service_marks.is_empty());
-        self.summary.attempt_request_count
+    /// Stores this service's attempts, so that the segments below `first_segment` can be deleted after
+    /// the commit. No attempt may be appended to those any more.
+    pub fn advance_service_mark(&mut self, first_segment: u64) -> Result<()> {
+        if let Some(service) = &mut self.service {
+            service.first_segment = first_segment;
+            (self.summary.service_marks.entry(service.id)).and_modify(|it| *it = first_segment);
+        }
+        self.store_deferred_attempts()
     }
 
-    /// Returns whether a file waits for this service's attempts.
-    pub fn has_attempt_request(&self) -> bool {
-        let mark = self
-            .service_id
-            .and_then(|id| self.summary.service_marks.get(&id));
-        mark.is_some_and(|it| *it < self.summary.attempt_request_count)
+    /// Returns the attempt of `tag`, which the caller must append to its attempt log before sending it.
+    pub fn defer_attempt(&mut self, tag: &Tag) -> Option<&Entry> {
+        self.attempts.defer(tag)
     }
 
-    pub fn answer_attempt_request(&mut self) -> Result<()> {
-        if let Some(id) = self.service_id.filter(|_| self.has_attempt_request()) {
-            (self.summary.service_marks).insert(id, self.summary.attempt_request_count);
-            self.store_deferred_attempts()?;
+    /// Returns the marks of the other services, each as its id and its first segment.
+    pub fn list_other_services(&self) -> Vec<(u64, u64)> {
+        let marks = self.summary.service_marks.clone().into_iter();
+        (marks.filter(|(id, _)| self.service.is_none_or(|it| it.id != *id))).collect()
+    }
+
+    /// Stores the attempts of the service with `service_id`, and removes its mark unless it `is_running`.
+    pub fn import_attempts(
+        &mut self,
+        service_id: u64,
+        log: LoggedAttempts,
+        is_running: bool,
+    ) -> Result<()> {
+        for attempt in log.attempts {
+            self.store_attempt(attempt)?;
+        }
+        if !is_running {
+            self.summary.service_marks.remove(&service_id);
+        }
+        if !log.is_complete
+            && let Some(number) = self.summary.current_network
+        {
+            self.summary.networks[number as usize].unrecorded_until_ms = u64::MAX;
         }
         Ok(())
     }
 
     /// Returns the block time from which the state has every attempt or payment that was sent before the
-    /// request with `request_number`. No block was later than `latest_ms` at that request.
-    pub fn get_unstored_attempts_end_ms(&self, request_number: u64, latest_ms: u64) -> u64 {
-        let slot_end_ms = self.get_slot_end_ms(latest_ms);
-        match (self.summary.service_marks.values()).all(|it| *it >= request_number) {
-            true => slot_end_ms.min(self.get_network(self.network_number).unrecorded_until_ms),
-            false => slot_end_ms,
-        }
+    /// latest import of all attempt logs. No block was later than `latest_ms` at that import.
+    pub fn get_unstored_attempts_end_ms(&self, latest_ms: u64) -> u64 {
+        (self.get_slot_end_ms(latest_ms))
+            .min(self.get_network(self.network_number).unrecorded_until_ms)
     }
 
     fn get_slot_end_ms(&self, timestamp_ms: u64) -> u64 {
@@ -90,34 +125,16 @@ impl Engine {
         schedule.get_start_ms(schedule.get_slot(timestamp_ms) + 1)
     }
 
+    /// The deferred attempts stay, in case the commit fails.
     fn store_deferred_attempts(&mut self) -> Result<()> {
-        for attempt in self.remove_expired_attempts()? {
-            // The deferred one stays, in case the commit fails.
-            if self
-                .attempts
-                .get(&attempt.tag)
-                .is_some_and(|it| it.is_deferred)
-            {
-                self.attempts.replace(Entry {
-                    is_deferred: false,
-                    ..attempt
-                });
-            }
-        }
-        Ok(())
+        (self.attempts.list_deferred().into_iter()).try_for_each(|it| self.store_attempt(it))
     }
 
-    /// `is_running` gets the id of each service that has a mark.
-    pub fn record_killed_services(&mut self, is_running: impl Fn(u64) -> bool) {
-        let killed = self
-            .summary
-            .service_marks
-            .extract_if(.., |id, _| !is_running(*id));
-        if killed.count() > 0
-            && let Some(number) = self.summary.current_network
-        {
-            self.summary.networks[number as usize].unrecorded_until_ms = u64::MAX;
+    fn store_attempt(&mut self, attempt: Entry) -> Result<()> {
+        if !self.is_expired(&attempt) && !self.match_payment(&attempt)? {
+            self.attempts.record(attempt);
         }
+        Ok(())
     }
 
     /// `now_ms` is the later of a recent block's time and the local clock.
@@ -127,15 +144,25 @@ impl Engine {
         *until_ms = end_ms.min(*until_ms);
     }
 
-    /// Returns whether an unread block may hold a transfer that was sent without a stored attempt.
+    /// Returns whether a service has ended without a complete attempt log, and an unread block of the
+    /// network with `network_number` may hold one of its transfers.
+    pub fn has_unrecorded_attempts(&self, network_number: u32) -> bool {
+        let cursor = self.get_network(network_number);
+        cursor.timestamp_ms < cursor.unrecorded_until_ms
+    }
+
+    /// Returns whether an unread block of the network on which the file pays may hold a transfer that
+    /// has no stored attempt.
     pub fn may_lack_attempts(&self) -> bool {
-        let cursor = self.get_network(self.network_number);
-        !self.summary.service_marks.is_empty() || cursor.timestamp_ms < cursor.unrecorded_until_ms
+        !self.summary.service_marks.is_empty()
+            || (self.summary.current_network).is_some_and(|it| self.has_unrecorded_attempts(it))
     }
 
     /// On the user's word that no reference of such a transfer is submitted again.
     pub fn ignore_unrecorded_attempts(&mut self) {
         self.summary.service_marks.clear();
-        self.get_cursor().unrecorded_until_ms = 0;
+        for network in &mut self.summary.networks {
+            network.unrecorded_until_ms = 0;
+        }
     }
 }

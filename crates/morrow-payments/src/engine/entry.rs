@@ -65,7 +65,7 @@ pub struct Entry {
     pub unfinished_file: Option<Timestamp>,
     /// The other spellings that were sent under the attempt's id.
     pub competitors: BTreeMap<Box<str>, CompetingAttempt>,
-    /// Whether this process has sent the transfer without storing the attempt.
+    /// Whether this process has sent the transfer with the attempt only in its attempt log.
     pub is_deferred: bool,
 }
 
@@ -144,6 +144,43 @@ impl Entry {
             competitors: BTreeMap::new(),
             ..self
         }
+    }
+
+    /// Returns the attempt that this withdrawn payment becomes.
+    pub(super) fn into_attempt(self) -> Self {
+        Self {
+            settlement: None,
+            timestamp_ms: None,
+            is_deferred: false,
+            ..self
+        }
+    }
+
+    /// Iterates over the references that were sent under the entry's id.
+    pub fn iter_spellings(&self) -> impl Iterator<Item = Reference> {
+        let competitors = self.competitors.keys().cloned().map(Reference);
+        self.reference.clone().into_iter().chain(competitors)
+    }
+
+    /// Adds the spellings of `other`, an attempt with the same id. Returns whether any is new.
+    pub(super) fn add_spellings(&mut self, other: &Self) -> bool {
+        let previous_count = self.competitors.len();
+        let first = (other.reference.clone().zip(other.fingerprint)).map(|(text, fingerprint)| {
+            let digest = other.digest;
+            (
+                text.0,
+                CompetingAttempt {
+                    digest,
+                    fingerprint,
+                },
+            )
+        });
+        for (text, attempt) in other.competitors.clone().into_iter().chain(first) {
+            if self.reference.as_ref().is_none_or(|it| it.0 != text) {
+                self.competitors.entry(text).or_insert(attempt);
+            }
+        }
+        self.competitors.len() > previous_count
     }
 
     /// Returns whether the entry stems from format 1 or 2.

@@ -1,10 +1,11 @@
 //! Lists the payments that the rule for files needs, and tracks the rows of unfinished files.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::Result;
 use morrow_types::TransferId;
+use rangemap::RangeInclusiveSet;
 
 use super::{Engine, Entry, RowBounds};
 use crate::Timestamp;
@@ -39,9 +40,14 @@ impl Engine {
         }
     }
 
-    pub fn describe_entry(&self, entry: &Entry) -> EarlierPayment {
+    /// Returns the block times at which `entry` was, or may be, ordered.
+    pub(super) fn get_order_times(&self, entry: &Entry) -> RangeInclusive<u64> {
         let id_range = self.account.network.get_id_range(entry.id.get_created_ms());
-        let (start_ms, end_ms) = (entry.timestamp_ms).map_or(id_range.into_inner(), |it| (it, it));
+        (entry.timestamp_ms).map_or(id_range, |it| it..=it)
+    }
+
+    pub fn describe_entry(&self, entry: &Entry) -> EarlierPayment {
+        let (start_ms, end_ms) = self.get_order_times(entry).into_inner();
         EarlierPayment {
             reference: entry.reference.clone(),
             id: entry.id,
@@ -117,6 +123,39 @@ impl Engine {
                 (self.summary.unfinished_rows).remove(run[0]..run[0] + run.len() as u64);
             }
         }
+        Ok(())
+    }
+
+    /// Marks the attempts of a converted state file, and the payments of their slots, as one unfinished
+    /// file. Formats 1 to 5 did not record whether an interrupted file had sent them.
+    pub fn mark_attempts_as_unfinished_file(&mut self) -> Result<()> {
+        let (attempts, network) = (self.attempts.list_from(0), self.account.network);
+        let get_times = |entry: &Entry| network.get_id_range(entry.id.get_created_ms());
+        let times = RangeInclusiveSet::from_iter(attempts.iter().map(get_times));
+        let (Some(first), Some(created)) = (
+            times.first(),
+            attempts
+                .iter()
+                .map(|it| Timestamp(*get_times(it).start()))
+                .max(),
+        ) else {
+            return Ok(());
+        };
+        let bounds = RowBounds {
+            id_ms: (first.start()).saturating_sub(network.parameters.transfer_lifetime_ms),
+            ..RowBounds::default()
+        };
+        for row_id in self.find_first_row(bounds)?..self.summary.next_row_id {
+            if (self.read_row(row_id)?).is_some_and(|it| times.overlaps(&get_times(&it))) {
+                (self.summary.unfinished_rows).insert(row_id..row_id + 1, created);
+            }
+        }
+        for attempt in attempts {
+            self.replace_entry(attempt, |it| it.unfinished_file = Some(created));
+        }
+        tracing::warn!(
+            "the state file has attempts without a result, which count as an unfinished file that was created at {created}. Run an interrupted file again. If there is none, run `morrow reconcile --abandon-file {created}`"
+        );
         Ok(())
     }
 

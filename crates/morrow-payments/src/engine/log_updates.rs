@@ -129,14 +129,24 @@ impl Engine {
         let recorded = entry
             .as_ref()
             .and_then(|entry| Some((entry, entry.settlement?)));
-        let is_other_transfer = recorded.is_some_and(|(entry, recorded)| {
-            // A copy that has forgotten the recorded payment can use its tag again.
-            let is_replaced = self.can_forget_payments() && recorded.height < settlement.height;
-            entry.network_number != self.network_number
-                || (recorded.id != id && !is_replaced && recorded.sequence != settlement.sequence)
-        });
-        if is_other_transfer {
+        let other = recorded
+            .map(|(_, recorded)| recorded)
+            .filter(|it| it.id != id && it.sequence != settlement.sequence);
+        if recorded.is_some_and(|(entry, _)| entry.network_number != self.network_number)
+            || other.is_some_and(|it| it.height >= settlement.height)
+        {
             return Ok(false);
+        }
+        // A copy that has forgotten the recorded payment can use its tag again. This file may get a
+        // reference window only later, so it keeps both.
+        if let Some(earlier) = other
+            && !std::mem::replace(&mut self.summary.has_reused_tags, true)
+        {
+            tracing::warn!(
+                earlier_id = %earlier.id,
+                %id,
+                "the log has a second payment of one reference, as a reference window permits; further ones are not logged"
+            );
         }
         if is_stored(self, entry.as_ref().is_some_and(|it| it.id == id)) {
             self.put_receipt(receipt);
@@ -164,7 +174,9 @@ impl Engine {
                     Entry::from_payment(self.network_number, id, &payment).into_payment(receipt);
                 paid.transfer = Some(receipt.transfer.clone());
                 if let Some(entry) = entry {
-                    self.remove_entry(&entry);
+                    if other.is_none() {
+                        self.remove_entry(&entry);
+                    }
                     self.copy_reference(entry, &mut paid, transfer);
                 }
                 self.insert_entry(paid);
@@ -193,7 +205,7 @@ impl Engine {
                 || account.is_signed_for(transfer, account.network.id, reference))
     }
 
-    /// Gives `paid` the reference of `entry`, unless another spelling won the id.
+    /// Gives `paid` the spelling of `entry` that won the id, if any.
     fn copy_reference(&self, entry: Entry, paid: &mut Entry, transfer: TransferRef) {
         let account = &self.account;
         let is_signed_for =
@@ -208,6 +220,10 @@ impl Engine {
         if entry.reference.is_some() && is_own_transfer {
             (paid.tag, paid.is_exact, paid.transfer) = (entry.tag, is_exact, None);
             paid.reference = entry.reference;
+        } else if let Some(reference) = (entry.competitors.into_keys().map(Reference))
+            .find(|it| account.is_signed_for(transfer, account.network.id, Some(it)))
+        {
+            (paid.reference, paid.is_exact, paid.transfer) = (Some(reference), true, None);
         }
     }
 

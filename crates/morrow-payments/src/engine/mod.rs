@@ -14,6 +14,7 @@ mod entry;
 pub mod errors;
 mod history;
 mod log_updates;
+mod losses;
 mod retirement;
 mod rows;
 mod store;
@@ -30,17 +31,22 @@ pub use blocking_condition::BlockingCondition;
 use changes::SettledTransfers;
 pub use changes::{Change, LogPage, Outcomes};
 pub use commit::{Additions, Commit, LostRow};
+pub use deferral::LoggedAttempts;
+use deferral::Service;
 pub use entry::{CompetingAttempt, Entry, IndexKey, Settlement};
 use errors::LostBlocks;
 pub use history::{HistoryMark, HistoryScan};
+pub use losses::LostPayment;
 use morrow_crypto::Digest;
 use morrow_types::Receipt;
 pub use store::{RowBounds, Store, StoredReceipt};
 use summary::{HAS_LOST_BLOCKS, NetworkState, Summary};
-pub use trust::LostPayment;
+pub use trust::GenerationStart;
+pub use window::MIN_REFERENCE_WINDOW;
 
 use crate::account::Account;
 use crate::id::Tag;
+use crate::spelling::{is_signed_for, name_entry};
 
 pub struct Engine {
     pub account: Arc<Account>,
@@ -58,8 +64,8 @@ pub struct Engine {
     /// What the next commit adds.
     additions: Additions,
     settled_transfers: SettledTransfers,
-    /// Set in a service, which may send attempts that are not stored.
-    service_id: Option<u64>,
+    /// Set in a service, which has an attempt log.
+    service: Option<Service>,
 }
 
 impl Engine {
@@ -81,7 +87,7 @@ impl Engine {
             committing: None,
             additions: Additions::default(),
             settled_transfers: SettledTransfers::default(),
-            service_id: None,
+            service: None,
         };
         engine.load_version(summary, attempts)?;
         Ok(engine)
@@ -155,13 +161,34 @@ impl Engine {
         let mut attempts = Vec::new();
         for attempt in self.attempts.list_from(0) {
             // Another process can store the payment of an attempt that only this one knows.
-            if self.find_payment(&attempt.tag)?.is_some() {
+            if self.match_payment(&attempt)? {
                 self.remove_entry(&attempt);
             } else if attempt.network_number == self.network_number {
                 attempts.push(attempt);
             }
         }
         Ok(attempts)
+    }
+
+    /// Returns whether a payment has ended `attempt`. One that is known only from the log gets the
+    /// attempt's reference, if it was signed for that.
+    fn match_payment(&mut self, attempt: &Entry) -> Result<bool> {
+        let payment = self.find_payment(&attempt.tag)?;
+        let Some(payment) = payment.filter(|it| !self.may_be_forgotten(it, attempt)) else {
+            return Ok(false);
+        };
+        if payment.reference.is_none()
+            && let Some(reference) =
+                (attempt.iter_spellings()).find(|it| is_signed_for(self, &payment, Some(it)))
+        {
+            name_entry(self, payment, &reference, true);
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the reference or the signature of `entry` tells which spelling it pays.
+    fn has_spelling(&self, entry: &Entry) -> bool {
+        entry.reference.is_some() || (entry.transfer.is_some() && !is_signed_for(self, entry, None))
     }
 
     /// Returns whether `entry` is an attempt that no block has ordered or can still order.

@@ -13,6 +13,44 @@ impl Engine {
         Ok(row.filter(|it| !self.summary.removed_rows.contains(&it.row_id)))
     }
 
+    /// Returns the last row of each payment of `tag`, ascending. A reference window permits several.
+    pub(super) fn list_payments(&mut self, tag: &Tag) -> Result<Vec<Entry>> {
+        if !self.summary.has_reused_tags {
+            return Ok(Vec::from_iter(self.find_payment(tag)?));
+        }
+        let mut payments = Vec::<Entry>::new();
+        for row in self.list_rows(IndexKey::from_tag(tag))? {
+            if row.tag == *tag {
+                payments.retain(|it| it.id != row.id);
+                payments.extend((!self.summary.removed_rows.contains(&row.row_id)).then_some(row));
+            }
+        }
+        Ok(payments)
+    }
+
+    /// Makes the last remaining payment of `tag` count again, after a later one was removed.
+    pub(super) fn restore_earlier_payment(&mut self, tag: &Tag) -> Result<()> {
+        if self.summary.has_reused_tags
+            && self.find_payment(tag)?.is_none()
+            && let Some(row) = self.list_payments(tag)?.pop()
+        {
+            self.remove_row(row.row_id);
+            self.append_row(row);
+        }
+        Ok(())
+    }
+
+    /// Removes the row, and appends it again if it is the one that counts for its tag.
+    pub(super) fn move_row_to_end(&mut self, row_id: u64) -> Result<()> {
+        if let Some(row) = self.read_row(row_id)?
+            && (self.find_payment(&row.tag)?).is_some_and(|it| it.row_id == row_id)
+        {
+            self.append_row(row);
+        }
+        self.remove_row(row_id);
+        Ok(())
+    }
+
     /// Returns the payments and attempts of formats 1 and 2 that have `key`.
     pub fn list_random_id_entries(&mut self, key: impl FnOnce() -> IndexKey) -> Result<Vec<Entry>> {
         if !self.summary.has_random_ids {

@@ -19,7 +19,7 @@ pub trait Store: Send {
         network_number: u32,
         settlement: Settlement,
     ) -> Result<Option<StoredReceipt>>;
-    /// Returns them in the order of their loss.
+    /// Returns them in any order.
     fn list_lost_rows(&mut self, network_number: u32) -> Result<Vec<LostRow>>;
 }
 

@@ -52,11 +52,13 @@ pub struct Summary {
     /// The rows that the log has corrected, or that a generation has withdrawn.
     #[borsh(serialize_with = "encode_rows", deserialize_with = "decode_rows")]
     pub removed_rows: RangeSet<u64>,
-    /// The marks of the services that may have sent attempts that are not stored: by the id of each, the
-    /// latest `attempt_request_count` that it has answered.
+    /// The marks of the services that have an attempt log: by the id of each, the first segment with
+    /// attempts that may not be stored here.
     pub service_marks: BTreeMap<u64, u64>,
-    /// How often a file's check has asked the services to store their attempts.
-    pub attempt_request_count: u64,
+    /// Whether a tag has had two payments at once, because another copy had forgotten the first.
+    pub has_reused_tags: bool,
+    /// Whether a generation has withdrawn blocks whose payments may have been forgotten.
+    pub has_forgotten_losses: bool,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
@@ -81,7 +83,7 @@ pub struct NetworkState {
     pub anchors: Anchors,
     pub trust: StoredTrust,
     pub paid_count: u64,
-    /// A block before this time may hold an attempt that a killed service has not stored.
+    /// A block before this time may hold an attempt of a service whose attempt log is incomplete.
     pub unrecorded_until_ms: u64,
 }
 
@@ -227,7 +229,8 @@ impl Summary {
             may_lack_random_ids: false,
             interrupted_payments: BTreeMap::new(),
             service_marks: BTreeMap::new(),
-            attempt_request_count: 0,
+            has_reused_tags: false,
+            has_forgotten_losses: false,
             unfinished_rows: RangeMap::new(),
             retirement: None,
             tag_key_fingerprint: None,

@@ -1,20 +1,17 @@
 //! Keeps the group keys that a payer has learned, and withdraws what a new generation has lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use morrow_types::{Height, KeptSegment, LogVerifier, TransferId, TrustRow};
-use serde::Serialize;
+use morrow_crypto::Digest;
+use morrow_types::{Height, KeptSegment, LogVerifier, TrustRow};
 
+use super::Engine;
 use super::errors::OtherGeneration;
 use super::summary::NetworkState;
-use super::{Engine, Entry, LostRow, RowBounds};
-
-/// The most lost payments that the log names one by one.
-const MAX_LOGGED_PAYMENTS: usize = 20;
 
 /// The trust table and the latest epoch under which the file's payments were verified.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -23,20 +20,12 @@ pub struct StoredTrust {
     epoch: u64,
 }
 
-/// An acknowledged payment whose block a generation has withdrawn.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct LostPayment {
-    /// `None` if the file knew the payment only from the log.
-    pub reference: Option<String>,
-    /// The derived account of the reference.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub account: Option<String>,
-    /// The id that was ordered.
-    pub id: TransferId,
-    /// The height in the withdrawn receipt.
+/// The first block of a generation. Any earlier block from that height on is withdrawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct GenerationStart {
     pub height: Height,
-    /// The sequence number in the withdrawn receipt.
-    pub sequence: u64,
+    pub timestamp_ms: u64,
 }
 
 impl Engine {
@@ -64,6 +53,13 @@ impl Engine {
         // The verifier learns concurrently. In this order, the table has the key of the epoch.
         let (epoch, table) = (verifier.get_epoch(), verifier.get_table());
         if let Some(height) = stored.find_generation_change(&table) {
+            let gap = self
+                .account
+                .get_log_gaps()
+                .iter()
+                .rfind(|it| it.height == height);
+            let kept_end_ms = gap.map(|it| it.times_ms.start);
+            self.list_attempts_as_lost(kept_end_ms)?;
             let new_rows = table
                 .get_later_rows()
                 .iter()
@@ -71,7 +67,9 @@ impl Engine {
             for row in new_rows {
                 self.withdraw_abandoned_blocks(&row.kept_segments)?;
             }
-            self.withdraw_payments(height)?;
+            let payments = self.withdraw_payments(height)?;
+            self.keep_unexpired_ids(payments, table.get_last_row().min_timestamp_ms);
+            kept_end_ms.inspect(|it| self.withdraw_forgotten_payments(*it));
             self.settled_transfers.clear();
             self.get_cursor().withdraw_blocks(height);
         }
@@ -80,20 +78,37 @@ impl Engine {
         Ok(())
     }
 
+    /// Returns the starts of the generations after the first that the file has entered, ascending.
+    pub fn list_generation_starts(&self) -> Vec<GenerationStart> {
+        let network = self.get_network(self.network_number);
+        let generations = (network.trust.rows).chunk_by(|a, b| a.generation == b.generation);
+        let first_rows = generations.map(|rows| &rows[0]);
+        (first_rows.filter(|row| row.generation != network.id))
+            .map(|row| GenerationStart {
+                height: row.first_height,
+                timestamp_ms: row.min_timestamp_ms,
+            })
+            .collect()
+    }
+
+    /// Returns whether the file is in the generation of the account's genesis.
+    pub fn has_account_generation(&self) -> bool {
+        self.get_generation() == self.account.network.generation
+    }
+
     /// Another process may have moved the file into a generation that this one cannot verify.
     pub fn check_generation(&self) -> Result<()> {
-        let network = self.get_network(self.network_number);
-        let generation = network
-            .trust
-            .rows
-            .last()
-            .map_or(network.id, |row| row.generation);
         ensure!(
-            generation == self.account.network.generation
+            self.has_account_generation()
                 || !self.account.requires_generation.load(Ordering::Relaxed),
-            OtherGeneration(generation)
+            OtherGeneration(self.get_generation())
         );
         Ok(())
+    }
+
+    fn get_generation(&self) -> Digest {
+        let network = self.get_network(self.network_number);
+        (network.trust.rows.last()).map_or(network.id, |row| row.generation)
     }
 
     /// If the file has read a block that a recovery before release 0.5.0 has abandoned, rewinds it to
@@ -128,84 +143,9 @@ impl Engine {
         self.get_cursor().withdraw_blocks(kept_height.plus(1));
         // Some of them may be kept, so each stays an attempt until the log decides it.
         for entry in entries.into_iter().filter(|it| it.reference.is_some()) {
-            self.insert_entry(Entry {
-                settlement: None,
-                timestamp_ms: None,
-                is_deferred: false,
-                ..entry
-            });
+            self.insert_entry(entry.into_attempt());
         }
         Ok(())
-    }
-
-    /// The result equals a backup from before `first_height`. So a replay of a withdrawn transfer, whose
-    /// signature stays valid, is found in the log like the payment of another copy.
-    fn withdraw_payments(&mut self, first_height: Height) -> Result<Vec<Entry>> {
-        let bounds = RowBounds {
-            height: first_height,
-            ..RowBounds::default()
-        };
-        let mut entries = Vec::new();
-        for row_id in self.find_first_row(bounds)?..self.summary.next_row_id {
-            if let Some(row) = self.read_row(row_id)?
-                && let Some(settlement) = row.settlement.filter(|it| it.height >= first_height)
-                && row.network_number == self.network_number
-            {
-                if self
-                    .find_payment(&row.tag)?
-                    .is_none_or(|it| it.row_id != row_id)
-                {
-                    self.remove_row(row_id);
-                    continue;
-                }
-                let reference = row.reference.as_ref().map(|it| it.as_str().to_owned());
-                if entries.len() < MAX_LOGGED_PAYMENTS {
-                    tracing::warn!(reference, id = %row.id, "an acknowledged payment is lost");
-                }
-                let payment = LostPayment {
-                    account: (row.reference.as_ref())
-                        .and_then(|it| it.get_account().map(str::to_owned)),
-                    reference,
-                    id: row.id,
-                    height: settlement.height,
-                    sequence: settlement.sequence,
-                };
-                self.additions.lost_rows.push(LostRow {
-                    tag: row.tag,
-                    payment,
-                });
-                self.remove_entry(&row);
-                entries.push(row);
-            }
-        }
-        let additions = &mut self.additions;
-        additions.withdrawn_height = additions
-            .withdrawn_height
-            .into_iter()
-            .chain([first_height])
-            .min();
-        (additions.receipts).retain(|_, it| it.certified.header.height < first_height);
-        if !entries.is_empty() {
-            tracing::warn!(
-                "{} payments from height {first_height} on are lost. `morrow reconcile` lists them; submit each reference again to pay it",
-                entries.len()
-            );
-        }
-        Ok(entries)
-    }
-
-    /// Returns the latest loss of each reference that has not been paid again.
-    pub fn list_lost_payments(&mut self) -> Result<Vec<LostPayment>> {
-        let mut rows = self.store.list_lost_rows(self.network_number)?;
-        rows.extend(self.iter_additions().flat_map(|it| &it.lost_rows).cloned());
-        let mut payments = Vec::new();
-        for (tag, payment) in BTreeMap::from_iter(rows.into_iter().map(|it| (it.tag, it.payment))) {
-            if self.find_payment(&tag)?.is_none() {
-                payments.push(payment);
-            }
-        }
-        payments.sort_by_key(|it| it.sequence);
-        Ok(payments)
     }
 }
 

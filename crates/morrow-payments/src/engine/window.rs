@@ -2,12 +2,20 @@
 //!
 //! A request with a creation time is paid at most [`MAX_CREATION_LEAD_MS`] before that time. So if it
 //! was created that much after the last forgotten payment, the state has its payment, if any.
+//!
+//! The window does not count the time between a generation's last kept block and its start. The log has
+//! no block of that time, so the payments that it has lost can be repeated with their creation times.
+
+use std::time::Duration;
 
 use anyhow::Result;
 
-use super::{Engine, RowBounds};
+use super::{Engine, Entry, RowBounds};
+use crate::account::LogGap;
 use crate::{Origin, Refusal, Timestamp, UnknownResult};
 
+/// The shortest reference window of any copy of a key.
+pub const MIN_REFERENCE_WINDOW: Duration = Duration::from_secs(600);
 /// How far the clock of a request's sender may be ahead of block time.
 const MAX_CREATION_LEAD_MS: u64 = 300_000;
 
@@ -19,12 +27,36 @@ impl Engine {
     /// Returns a refusal if the absence of a payment does not show that a request from `origin` is new.
     pub fn check_window(&self, origin: Origin) -> Option<Refusal> {
         let latest_ms = self.get_network(self.network_number).timestamp_ms;
-        let start_ms =
-            latest_ms.saturating_sub(self.summary.reference_window_ms.unwrap_or(u64::MAX));
-        let earliest =
-            Timestamp(start_ms.max(self.summary.forgotten_before_ms + MAX_CREATION_LEAD_MS));
-        (self.can_forget_payments() && origin.get_creation_time() < Some(earliest))
-            .then_some(Refusal::OutsideWindow(earliest))
+        // A retired key pays nothing, so only what it has really forgotten matters to its successor.
+        let start_ms = (self.summary.reference_window_ms)
+            .filter(|_| self.find_passed_cutover(Timestamp(0)).is_none())
+            .map(|window_ms| self.subtract_log_time(latest_ms, window_ms));
+        let earliest = Timestamp(start_ms.max(self.get_first_known_creation_ms())?);
+        (origin.get_creation_time() < Some(earliest)).then_some(Refusal::OutsideWindow(earliest))
+    }
+
+    /// Returns a refusal if `entry`, which has the reference of a request from `origin`, may belong to
+    /// another use of that reference.
+    pub fn check_reuse(&mut self, entry: &Entry, origin: Origin) -> Result<Option<Refusal>> {
+        let Some(Timestamp(created_ms)) = origin.get_creation_time() else {
+            return Ok(None);
+        };
+        let (start_ms, end_ms) = self.get_order_times(entry).into_inner();
+        let is_created_before = |delay_ms| created_ms < self.subtract_log_time(start_ms, delay_ms);
+        // A request is sent until its window ends, and ordered until that slot ends.
+        let slot_ms = self.account.schedule.get_length_ms();
+        let is_outside_window = self.summary.reference_window_ms.is_some_and(|window_ms| {
+            is_created_before(window_ms.saturating_add(slot_ms))
+                // The rule for files has a stricter test.
+                || (end_ms.saturating_add(window_ms) < created_ms && origin.get_file_time().is_none())
+        });
+        let may_follow_forgotten_payment = Some(created_ms) < self.get_first_known_creation_ms()
+            && is_created_before(MIN_REFERENCE_WINDOW.as_millis() as u64);
+        let is_reused = is_outside_window
+            || may_follow_forgotten_payment
+            || self
+                .has_other_payment_since(entry, created_ms.saturating_sub(MAX_CREATION_LEAD_MS))?;
+        Ok(is_reused.then_some(Refusal::ReusedReference(Timestamp(start_ms))))
     }
 
     /// It applies also without a window, because another copy may have one.
@@ -38,25 +70,84 @@ impl Engine {
         }
     }
 
+    /// Returns whether the reference of `payment` may have been used again for the later `attempt`.
+    pub(super) fn may_be_forgotten(&self, payment: &Entry, attempt: &Entry) -> bool {
+        let min_window_ms = MIN_REFERENCE_WINDOW.as_millis() as u64;
+        self.can_forget_payments()
+            && payment.id.get_created_ms() + min_window_ms < attempt.id.get_created_ms()
+    }
+
     pub(super) fn forget_old_payments(&mut self) -> Result<()> {
         let Some(window_ms) = self.summary.reference_window_ms else {
             return Ok(());
         };
-        let end_ms = (self.get_cursor().timestamp_ms)
-            .saturating_sub(window_ms.saturating_add(MAX_CREATION_LEAD_MS));
-        let id_ms = end_ms.saturating_sub(self.account.network.parameters.transfer_lifetime_ms);
-        let unfinished = self.summary.unfinished_rows.first_range_value();
-        let max_row_id = unfinished.map_or(u64::MAX, |(row_ids, _)| row_ids.start);
-        let row_id = max_row_id.min(self.find_first_row(RowBounds {
-            id_ms,
+        let cursor = self.get_network(self.network_number);
+        let end_ms = self.subtract_log_time(
+            cursor.timestamp_ms,
+            window_ms.saturating_add(MAX_CREATION_LEAD_MS),
+        );
+        // A retired key has no later payment, so its successor's later requests need no refusal.
+        let payments_end_ms = (self.summary.retirement).map_or(u64::MAX, |it| {
+            it.cutover.0.max(cursor.anchors.last_transfer_ms + 1)
+        });
+        let row_id = self.find_first_row(RowBounds {
+            id_ms: end_ms.saturating_sub(self.account.network.parameters.transfer_lifetime_ms),
             ..RowBounds::default()
-        })?);
-        let summary = &mut self.summary;
-        if row_id > summary.first_row_id {
-            summary.removed_rows.remove(0..row_id);
-            summary.first_row_id = row_id;
-            summary.forgotten_before_ms = summary.forgotten_before_ms.max(end_ms);
+        })?;
+        let row_ids = self.summary.first_row_id..row_id;
+        if (self.summary.unfinished_rows.gaps(&row_ids).next()).is_none() {
+            return Ok(());
         }
+        // The rule for files needs these until their file is finished.
+        let unfinished = self.summary.unfinished_rows.overlapping(&row_ids);
+        for range in Vec::from_iter(unfinished.map(|(range, _)| range.clone())) {
+            (range.start..range.end.min(row_id)).try_for_each(|it| self.move_row_to_end(it))?;
+        }
+        let summary = &mut self.summary;
+        summary.removed_rows.remove(0..row_id);
+        summary.first_row_id = row_id;
+        summary.forgotten_before_ms = summary.forgotten_before_ms.max(end_ms.min(payments_end_ms));
         Ok(())
+    }
+
+    /// Must be called when the file enters a generation, which withdraws forgotten payments too.
+    /// Every kept block is before `kept_end_ms`.
+    pub(super) fn withdraw_forgotten_payments(&mut self, kept_end_ms: u64) {
+        let (summary, own_id) = (&mut self.summary, self.account.network.id);
+        if summary.forgotten_before_ms > kept_end_ms {
+            summary.has_forgotten_losses = true;
+            if (summary.networks.iter()).all(|it| it.id == own_id || it.paid_count == 0) {
+                summary.forgotten_before_ms = kept_end_ms;
+            }
+        }
+    }
+
+    /// Returns the earliest creation time of a request whose payment is not forgotten, or `None` if no
+    /// payment is.
+    fn get_first_known_creation_ms(&self) -> Option<u64> {
+        let forgotten_before_ms = self.summary.forgotten_before_ms;
+        (forgotten_before_ms > 0).then_some(forgotten_before_ms + MAX_CREATION_LEAD_MS)
+    }
+
+    fn has_other_payment_since(&mut self, entry: &Entry, start_ms: u64) -> Result<bool> {
+        if !self.summary.has_reused_tags {
+            return Ok(false);
+        }
+        let mut payments = self.list_payments(&entry.tag)?.into_iter();
+        Ok(payments.any(|it| it.id != entry.id && *self.get_order_times(&it).end() >= start_ms))
+    }
+
+    /// Returns the time `duration_ms` before `time_ms`, not counting the gaps of generations.
+    fn subtract_log_time(&self, time_ms: u64, duration_ms: u64) -> u64 {
+        let (mut result_ms, mut end_ms) = (time_ms.saturating_sub(duration_ms), time_ms);
+        for LogGap { times_ms, .. } in self.account.get_log_gaps().iter().rev() {
+            if result_ms < times_ms.end {
+                let length_ms = times_ms.end.min(end_ms).saturating_sub(times_ms.start);
+                result_ms = result_ms.saturating_sub(length_ms);
+            }
+            // A later generation can withdraw the gap of an earlier one.
+            end_ms = end_ms.min(times_ms.start);
+        }
+        result_ms
     }
 }

@@ -1,7 +1,7 @@
 //! Waits until the state file has everything that was paid or sent before a file's check began.
 //!
 //! The network removes a repeat of a reference, but not a rewriting of it. So a file needs the true end of
-//! the log, and the attempts that a gateway has not stored.
+//! the log, and the attempts that only a gateway's attempt log has.
 
 use std::time::Duration;
 
@@ -21,8 +21,7 @@ const MAX_BLOCK_TIME_LEAD_MS: u64 = 2000;
 
 impl LogReader {
     pub async fn wait_for_earlier_payments(&self) -> Result<()> {
-        let request = self.state_file.execute(|it| Ok(it.request_attempts()));
-        let request_number = request.await?;
+        self.state_file.import_attempts().await?;
         self.wait_for_end_of_log().await?;
         let latest_ms = self
             .state_file
@@ -31,18 +30,18 @@ impl LogReader {
         // This also ends the wait if blocks stop.
         let wait_for_blocks = self.wait_while_advancing(self.get_timeout(), |_| false);
         tokio::select! {
-            result = self.wait_for_attempts(request_number, latest_ms) => result,
+            result = self.wait_for_attempts(latest_ms) => result,
             Err(error) = wait_for_blocks => {
                 Err(error.context("a gateway may have payments in flight that it has not stored"))
             }
         }
     }
 
-    async fn wait_for_attempts(&self, request_number: u64, latest_ms: u64) -> Result<()> {
+    async fn wait_for_attempts(&self, latest_ms: u64) -> Result<()> {
         let mut started_at = Some(Instant::now());
         loop {
             let job = self.state_file.query(move |engine| {
-                let end_ms = engine.get_unstored_attempts_end_ms(request_number, latest_ms);
+                let end_ms = engine.get_unstored_attempts_end_ms(latest_ms);
                 Ok((engine.get_cursor().timestamp_ms < end_ms).then_some(Timestamp(end_ms)))
             });
             let Some(end) = job.await? else {
@@ -53,7 +52,7 @@ impl LogReader {
                 .is_some()
             {
                 tracing::warn!(
-                    "a gateway of this state file was killed or does not respond, so the file waits for its last payments until {end}"
+                    "the attempt log of a gateway of this state file is missing or damaged, so the file waits for its last payments until {end}"
                 );
             }
             sleep(POLL_INTERVAL).await;

@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use morrow_types::Receipt;
-pub use pass::Pass;
-use pass::PassInput;
+pub use pass::{Pass, PassInput};
 pub use predecessors::PredecessorLog;
 use tokio::time::Instant;
 

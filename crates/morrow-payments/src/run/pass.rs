@@ -8,7 +8,9 @@ use morrow_types::Receipt;
 use crate::decision::{Decision, decide_order, record_attempt};
 use crate::engine::Engine;
 use crate::file_payment::{FileGuard, SharedFileGuard};
+use crate::id::get_tag;
 use crate::state_file::Durability;
+use crate::store::AttemptRecord;
 use crate::{Order, PaymentPolicy, StateFile, Timestamp, UnknownResult};
 
 /// What a pass over the open orders may conclude.
@@ -40,6 +42,8 @@ pub struct PassOutput {
     pub receipts: Vec<(usize, Receipt)>,
     /// Why no order may be sent. No attempt has been recorded then.
     pub blocking_cause: Option<UnknownResult>,
+    /// The attempts to send, if the job has waited for no commit.
+    unstored_attempts: Option<AttemptRecord>,
 }
 
 impl PassInput {
@@ -54,7 +58,12 @@ impl PassInput {
             (Pass::Send, None) => Durability::DeferredInService,
             _ => Durability::Optional,
         };
-        (state_file.submit_job(durability, job).await?).context("the job was cancelled")
+        let output = state_file.submit_job(durability, job).await?;
+        let mut output = output.context("the job was cancelled")?;
+        if let Some(record) = output.unstored_attempts.take() {
+            state_file.append_attempts(record).await?;
+        }
+        Ok(output)
     }
 }
 
@@ -103,6 +112,17 @@ fn decide_all(
                 Some(guard) => guard.record_attempt(engine, order, decision)?,
                 None => record_attempt(engine, order, decision)?,
             };
+            // A repeat appends the attempt too, because its first write may fail or still be running.
+            let sender = engine.account.sender;
+            if engine.is_deferring
+                && let Decision::Send(attempt) = decision
+                && let Some(entry) = engine.defer_attempt(&get_tag(&attempt.id))
+            {
+                let record = output
+                    .unstored_attempts
+                    .get_or_insert_with(|| AttemptRecord::new(sender));
+                record.add_attempt(entry)?;
+            }
         }
         if let Decision::Paid(settlement) = decision
             && input.returns_receipts

@@ -56,8 +56,14 @@ impl PredecessorLog {
 impl<'a> PaymentRun<'a> {
     /// Leaves an order open only if no predecessor has paid it or can still pay it.
     pub async fn check_predecessors(&mut self, started_at: Instant) -> Result<()> {
+        if self.predecessors.is_empty() {
+            return Ok(());
+        }
+        // The key's own payment comes first, because a predecessor's reference window can refuse its repeat.
         if !self.predecessors.iter().all(PredecessorLog::is_complete) {
             self.find_recorded_payments().await?;
+        } else {
+            self.decide_orders(Pass::Offline).await?;
         }
         for predecessor in self.predecessors {
             if !self.has_open_orders() {
@@ -75,10 +81,11 @@ impl<'a> PaymentRun<'a> {
     }
 
     async fn find_recorded_payments(&mut self) -> Result<()> {
+        self.decide_orders(Pass::Offline).await?;
         for predecessor in self.predecessors {
             self.consult_predecessor(predecessor, Pass::Offline).await?;
         }
-        self.decide_orders(Pass::Offline).await
+        Ok(())
     }
 
     async fn consult_predecessor(

@@ -185,7 +185,7 @@ impl PaymentRun<'_> {
                 UnknownResult::Blocked(stop.to_string())
             }
             Some(IdAge::Expired) if needs_proof => UnknownResult::SkippedAttempt { id, cause },
-            // Only a migrated id can be early, because others are made from block time.
+            // Only a migrated or a withdrawn id can be early, because others are made from block time.
             Some(IdAge::TooEarly) => UnknownResult::EarlyId(id),
             _ => UnknownResult::Submission(cause),
         };

@@ -1,4 +1,4 @@
-//! A state file in memory.
+//! A state file and its attempt logs in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use crate::Settlement;
 use crate::engine::summary::Summary;
 use crate::engine::{
-    AttemptUpdate, Commit, Entry, IndexKey, LostRow, RowBounds, Store, StoredReceipt,
+    AttemptUpdate, Commit, Entry, IndexKey, LoggedAttempts, LostRow, RowBounds, Store,
+    StoredReceipt,
 };
 use crate::id::Tag;
 
@@ -95,5 +96,37 @@ impl Store for Arc<Mutex<Version>> {
 
     fn list_lost_rows(&mut self, _: u32) -> Result<Vec<LostRow>> {
         Ok(self.lock().lost_rows.clone())
+    }
+}
+
+/// The segments of a service's attempt log, by number.
+pub struct AttemptLog(BTreeMap<u64, Vec<Entry>>);
+
+impl AttemptLog {
+    pub fn new() -> Self {
+        Self([(0, Vec::new())].into())
+    }
+
+    pub fn append_attempt(&mut self, attempt: Entry) {
+        self.0.last_entry().unwrap().into_mut().push(attempt);
+    }
+
+    /// Returns the number of the new segment.
+    pub fn end_segment(&mut self) -> u64 {
+        let number = self.0.last_key_value().unwrap().0 + 1;
+        self.0.insert(number, Vec::new());
+        number
+    }
+
+    pub fn delete_segments(&mut self, first_segment: u64) {
+        self.0 = self.0.split_off(&first_segment);
+    }
+
+    pub fn read_attempts(&self, first_segment: u64) -> LoggedAttempts {
+        let segments = self.0.range(first_segment..);
+        LoggedAttempts {
+            attempts: segments.flat_map(|(_, it)| it.clone()).collect(),
+            is_complete: self.0.contains_key(&first_segment),
+        }
     }
 }

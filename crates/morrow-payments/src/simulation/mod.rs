@@ -1,14 +1,15 @@
 //! Runs gateways and commands on two copies of a state file, with crashes, failed commits, restores,
-//! skipped blocks and generations. `MORROW_SEED_COUNT` selects a longer run.
+//! skipped blocks, generations and reference windows. `MORROW_SEED_COUNT` selects a longer run.
 
 mod disk;
 mod network;
 mod process;
+mod scenarios;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use disk::Version;
+use disk::{AttemptLog, Version};
 use morrow_crypto::{Bls, PublicKey, SigningKey};
 use morrow_types::{Genesis, Height, Memo, Parameters, Receipt, Transfer};
 use network::Validators;
@@ -19,7 +20,10 @@ use crate::account::Account;
 use crate::decision::{Decision, decide_order, find_state, record_attempt};
 use crate::engine::summary::Summary;
 use crate::engine::{Change, Engine, LogPage, Outcomes};
-use crate::{Order, Origin, Payment, ReferenceState, Settlement, Timestamp};
+use crate::id::{TagKey, get_tag};
+use crate::{
+    LostPayment, Order, Origin, Payment, PaymentPolicy, ReferenceState, Settlement, Timestamp,
+};
 
 const SEED_COUNT: u64 = 1000;
 const STEP_COUNT: usize = 600;
@@ -35,6 +39,7 @@ enum Weakening {
     IdFromClock,
     IgnoredGeneration,
     NoServiceMark,
+    NoAttemptLog,
     RedatedRequest,
     UnenforcedDeadline,
     /// A generation starts within the slot of two spellings that it withdraws.
@@ -46,19 +51,27 @@ struct File {
     processes: [Option<Process>; PROCESSES_PER_FILE],
     /// What was signed with this file since its last restore, in this generation.
     sent: Vec<Transfer>,
+    /// By service id.
+    attempt_logs: BTreeMap<u64, AttemptLog>,
+    /// How many of `sent` precede the last deletion of the attempt logs.
+    unlogged_count: usize,
 }
 
 struct Simulation {
     random: StdRng,
     weakening: Option<Weakening>,
     has_spellings: bool,
+    /// Whether requests have creation times, and each file can get a reference window.
+    has_window: bool,
     key: SigningKey,
     validators: Validators,
     files: Vec<File>,
     backups: Vec<Version>,
-    /// The memo of each one is its reference.
+    /// The memo of each one is its index. With a window, several can have one reference.
     orders: Vec<Order>,
     rejected_memos: BTreeSet<Vec<u8>>,
+    /// The references whose uses a generation has brought within one window of each other.
+    ambiguous_references: BTreeSet<String>,
 }
 
 impl File {
@@ -68,20 +81,32 @@ impl File {
             .flatten()
             .any(|it| it.commit.is_some())
     }
+
+    /// Iterates over the transfers whose attempts were stored.
+    fn iter_logged_transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.sent.iter().skip(self.unlogged_count)
+    }
+
+    fn stop_processes(&mut self) {
+        (self.processes, self.sent, self.unlogged_count) = Default::default();
+    }
 }
 
 impl Simulation {
     /// Returns the number of payments.
     fn run(genesis: &Genesis, seed: u64, weakening: Option<Weakening>) -> Result<usize> {
         let (mut random, key) = (StdRng::seed_from_u64(seed), SigningKey::from_seed([7; 32]));
+        let has_window = random.random_bool(0.3);
         let version = Version::new(Summary {
-            reference_window_ms: random.random_bool(0.3).then_some(WINDOW_MS),
+            reference_window_ms: (has_window && random.random()).then_some(WINDOW_MS),
             ..Summary::new(key.public_key())
         });
         let create_file = |_| File {
             version: version.clone(),
             processes: Default::default(),
             sent: Vec::new(),
+            attempt_logs: BTreeMap::new(),
+            unlogged_count: 0,
         };
         let mut simulation = Self {
             files: (0..random.random_range(1..=2)).map(create_file).collect(),
@@ -89,7 +114,9 @@ impl Simulation {
             validators: Validators::new(genesis),
             orders: Vec::new(),
             rejected_memos: BTreeSet::new(),
+            ambiguous_references: BTreeSet::new(),
             has_spellings: random.random(),
+            has_window,
             random,
             weakening,
             key,
@@ -104,7 +131,7 @@ impl Simulation {
         let index = self.random.random_range(0..PROCESSES_PER_FILE);
         let mut file = self.files.swap_remove(file_index);
         let (random, is_locked) = (&mut self.random, file.is_locked());
-        match (random.random_range(0..200), &mut file.processes[index]) {
+        match (random.random_range(0..210), &mut file.processes[index]) {
             (0, _) => {
                 self.files.push(file);
                 return self.start_generation();
@@ -112,9 +139,14 @@ impl Simulation {
             (1..3, _) => self.backups.push(file.version.clone()),
             (3, _) => {
                 file.version = self.backups.choose(random).unwrap().clone();
-                (file.processes, file.sent) = Default::default();
+                file.stop_processes();
             }
-            (4..9, process) => *process = None,
+            (4..9, process) => {
+                *process = None;
+                if file.processes.iter().all(Option::is_none) && random.random_bool(0.3) {
+                    (file.attempt_logs, file.unlogged_count) = (BTreeMap::new(), file.sent.len());
+                }
+            }
             (9..35, _) => self.append_block()?,
             (_, None) if !is_locked => self.start_process(&mut file, index)?,
             (35..90, Some(_)) => self.pay_order(&mut file, index)?,
@@ -128,7 +160,8 @@ impl Simulation {
                 self.deliver_outcome(process.start_job(&file.version, true), &file.sent)?
             }
             (140..155, Some(process)) => {
-                self.check_lookup(process.start_job(&file.version, true))?
+                self.check_lookup(process.start_job(&file.version, true))?;
+                self.check_lost_list(process.start_job(&file.version, true))?;
             }
             (155.., Some(process)) if process.commit.is_some() => {
                 let row_count = file.version.rows.len();
@@ -149,6 +182,22 @@ impl Simulation {
                 file.processes[index].take_if(|_| random.random());
             }
             (175..180, Some(_)) if !is_locked => self.skip_blocks(&mut file, index)?,
+            (200..208, Some(process)) if !is_locked && index > 0 => {
+                let log = file.attempt_logs.get_mut(&process.service_id).unwrap();
+                let first_segment = log.end_segment();
+                (process.start_job(&file.version, false)).advance_service_mark(first_segment)?;
+                process.start_commit(&file.version);
+                let (is_stored, is_reported) = (random.random_bool(0.8), random.random_bool(0.8));
+                process.finish_commit(&mut file.version, is_stored, is_reported);
+                if is_stored && is_reported {
+                    log.delete_segments(first_segment);
+                }
+            }
+            (208.., Some(process)) if !is_locked && self.has_window => {
+                process.run_transaction(&mut file.version, |engine| {
+                    engine.summary.reference_window_ms = Some(WINDOW_MS);
+                });
+            }
             _ => {}
         }
         self.files.push(file);
@@ -156,21 +205,66 @@ impl Simulation {
     }
 
     fn start_process(&self, file: &mut File, index: usize) -> Result<()> {
-        let is_alone = file.processes.iter().all(Option::is_none);
+        let running_ids = Vec::from_iter(file.processes.iter().flatten().map(|it| it.service_id));
         let account = Account::new(&self.key, &self.validators.network).unwrap();
+        account.set_log_gaps(self.validators.gaps.clone());
         let process = file.processes[index].insert(Process::start(account, &file.version));
+        let service_id = process.service_id;
         process.run_transaction(&mut file.version, |engine| {
-            if is_alone {
-                engine.record_killed_services(|_| false);
+            for (id, first_segment) in engine.list_other_services() {
+                let log = file.attempt_logs.get(&id);
+                let attempts = log.map(|it| it.read_attempts(first_segment));
+                engine.import_attempts(
+                    id,
+                    attempts.unwrap_or_default(),
+                    running_ids.contains(&id),
+                )?;
             }
+            file.attempt_logs.retain(|id, _| running_ids.contains(id));
             if index > 0 {
-                engine.set_service_id(rand::random());
+                file.attempt_logs.insert(service_id, AttemptLog::new());
+                engine.set_service_id(service_id);
             }
             match self.weakening {
                 Some(Weakening::IgnoredGeneration) => Ok(()),
                 _ => engine.apply_change(Change::Trust(self.validators.verifier.clone())),
             }
-        })
+        })?;
+        self.check_pending_transfers(file, index)
+    }
+
+    /// A new process with a stricter policy must not call a transfer both invalid and absent.
+    fn check_pending_transfers(&self, file: &mut File, index: usize) -> Result<()> {
+        let tag_key = TagKey::new(&self.key);
+        let is_pending = |transfer: &&Transfer| {
+            let (validators, id) = (&self.validators, transfer.to_ref().get_id());
+            *validators.network.get_id_range(id.get_created_ms()).end() > validators.clock_ms
+                && validators.find_receipt(id).is_none()
+                // An attempt under a spelling's own tag is found once the log has been read.
+                && get_tag(&id) == tag_key.derive_tag(&self.get_order(transfer).reference.normalize())
+        };
+        let pending = file.iter_logged_transfers().filter(is_pending);
+        let orders = Vec::from_iter(pending.map(|it| self.get_order(it)));
+        let engine = (file.processes[index].as_mut().unwrap()).start_job(&file.version, true);
+        let policy = PaymentPolicy::new(Some([].into()), BTreeMap::new(), false);
+        for order in orders {
+            let decision = decide_order(engine, order)?.apply_policy(order, &policy);
+            let state = find_state(engine, &order.reference, order.origin)?;
+            ensure!(
+                !matches!(decision, Decision::Invalid(_)) || state != Some(ReferenceState::Absent),
+                "a pending payment is refused"
+            );
+        }
+        Ok(())
+    }
+
+    fn get_order(&self, transfer: &Transfer) -> &Order {
+        let body = Memo::decode(transfer.to_ref().get_memo()).body;
+        &self.orders[str::from_utf8(body).unwrap().parse::<usize>().unwrap()]
+    }
+
+    fn iter_uses(&self, reference: &str) -> impl Iterator<Item = &Order> {
+        (self.orders.iter()).filter(move |it| it.reference.as_str() == reference)
     }
 
     fn append_block(&mut self) -> Result<()> {
@@ -200,6 +294,16 @@ impl Simulation {
         let is_early = !self.has_spellings || self.weakening == Some(Weakening::EarlyGeneration);
         let delay_ms = if is_early { 1 } else { 400_000 };
         let lost = (self.validators).start_generation(self.random.random_range(0..10), delay_ms);
+        for receipt in &lost {
+            let reference = self
+                .get_order(&receipt.transfer)
+                .reference
+                .as_str()
+                .to_owned();
+            if self.iter_uses(&reference).count() > 1 {
+                self.ambiguous_references.insert(reference);
+            }
+        }
         for mut file in std::mem::take(&mut self.files) {
             let is_stored = |it: &Settlement| {
                 let mut rows = file.version.rows.iter();
@@ -209,18 +313,33 @@ impl Simulation {
                         && !file.version.summary.removed_rows.contains(&row.row_id)
                 })
             };
-            let expected = Vec::from_iter(lost.iter().map(Settlement::from).filter(is_stored));
-            (file.processes, file.sent) = Default::default();
+            let is_sent = |it: &Receipt| {
+                file.iter_logged_transfers()
+                    .any(|sent| *sent == it.transfer)
+            };
+            let expected = Vec::from_iter((lost.iter()).filter_map(|receipt| {
+                let is_stored = is_stored(&receipt.into());
+                (is_stored || is_sent(receipt)).then_some((receipt, is_stored))
+            }));
+            let forgotten_before_ms = file.version.summary.forgotten_before_ms;
+            file.stop_processes();
             self.start_process(&mut file, 0)?;
-            let process = file.processes[0].as_mut().unwrap();
-            let listed = process
-                .start_job(&file.version, true)
-                .list_lost_payments()?;
-            let is_listed = |lost: &Settlement| listed.iter().any(|it| it.id == lost.id);
-            ensure!(
-                expected.iter().all(is_listed),
-                "a lost payment is not listed"
-            );
+            let engine = (file.processes[0].as_mut().unwrap()).start_job(&file.version, true);
+            let listed = engine.list_lost_payments(Vec::new())?;
+            for (receipt, is_stored) in expected {
+                let reference = self.get_order(&receipt.transfer).reference.as_str();
+                let is_match = |it: &LostPayment| {
+                    it.reference.as_deref() == Some(reference)
+                        || (is_stored && it.id == receipt.transfer.to_ref().get_id())
+                };
+                let is_forgotten = !is_stored
+                    && receipt.certified.header.timestamp_ms < forgotten_before_ms
+                    && engine.summary.has_forgotten_losses;
+                ensure!(
+                    listed.iter().any(is_match) || is_forgotten,
+                    "a lost payment is not listed"
+                );
+            }
             self.files.push(file);
         }
         Ok(())
@@ -230,22 +349,33 @@ impl Simulation {
     fn choose_order(&mut self) -> Order {
         let count = self.orders.len();
         if count == 0 || self.random.random_bool(0.2) {
-            let text = match self.has_spellings && self.random.random_bool(0.2) {
-                true => format!("R{count}"),
-                false => format!("r{}", count + 1),
+            let old_receipt = (self.validators.iter_receipts())
+                .filter(|it| {
+                    it.certified.header.timestamp_ms + WINDOW_MS < self.validators.clock_ms
+                })
+                .choose(&mut self.random)
+                .filter(|_| self.has_window && self.random.random_bool(0.3));
+            let reused = (old_receipt.map(|it| self.get_order(&it.transfer).reference.as_str()))
+                .filter(|it| self.iter_uses(it).count() == 1);
+            let text = match reused.map(str::to_owned) {
+                Some(text) => text,
+                None if self.has_spellings && self.random.random_bool(0.2) => format!("R{count}"),
+                None => format!("r{}", count + 1),
             };
             let created =
                 Timestamp(self.validators.clock_ms + self.random.random_range(0..400_000));
-            let window_ms = self.backups[0].summary.reference_window_ms;
             self.orders.push(Order {
                 reference: text.parse().unwrap(),
                 payment: Payment {
                     receiver: PublicKey([1; 32]),
                     amount: 1,
                     currency: "EUR".parse().unwrap(),
-                    memo: text.into(),
+                    memo: count.to_string().into(),
                 },
-                origin: window_ms.map_or(Origin::Program, |_| Origin::Request { created }),
+                origin: match self.has_window {
+                    true => Origin::Request { created },
+                    false => Origin::Program,
+                },
                 is_repeat_allowed: false,
             });
         }
@@ -279,7 +409,18 @@ impl Simulation {
         };
         let process = file.processes[index].as_mut().unwrap();
         let decision = match process.start_job(&file.version, true) {
-            engine if engine.can_defer_attempts() => decide(engine)?,
+            engine if engine.can_defer_attempts() => {
+                let decision = decide(engine)?;
+                if let Decision::Send(_) = decision
+                    && let Some(attempt) = engine.defer_attempt(&decision.get_tag().unwrap())
+                    && self.weakening != Some(Weakening::NoAttemptLog)
+                {
+                    let attempt = attempt.clone();
+                    (file.attempt_logs.get_mut(&process.service_id).unwrap())
+                        .append_attempt(attempt);
+                }
+                decision
+            }
             _ if is_locked => return Ok(()),
             _ => process.run_transaction(&mut file.version, decide)?,
         };
@@ -315,7 +456,17 @@ impl Simulation {
 
     fn check_lookup(&mut self, engine: &mut Engine) -> Result<()> {
         let order = self.choose_order();
-        let expected = self.find_payment(&order).map(Settlement::from);
+        let (reference, expected) = (
+            order.reference.as_str(),
+            self.find_payment(&order).map(Settlement::from),
+        );
+        let is_reused = self.iter_uses(reference).count() > 1;
+        // Without a window, all uses of a reference are one payment.
+        if self.ambiguous_references.contains(reference)
+            || (is_reused && engine.summary.reference_window_ms.is_none())
+        {
+            return Ok(());
+        }
         let is_right = match find_state(engine, &order.reference, order.origin)? {
             Some(ReferenceState::Paid(settlement)) => expected == Some(settlement),
             Some(ReferenceState::Absent | ReferenceState::Attempted) => {
@@ -328,11 +479,30 @@ impl Simulation {
         Ok(())
     }
 
+    fn check_lost_list(&self, engine: &mut Engine) -> Result<()> {
+        let cursor = engine.get_cursor().clone();
+        for lost in engine.list_lost_payments(Vec::new())? {
+            let Some(reference) = lost.reference.filter(|_| !lost.may_be_repaid) else {
+                continue;
+            };
+            // The user may have skipped the blocks below `trusted_height`.
+            let read_heights = cursor.anchors.trusted_height..cursor.next_height;
+            let is_paid = |order| {
+                (self.find_payment(order))
+                    .is_some_and(|it| read_heights.contains(&it.certified.header.height))
+            };
+            ensure!(
+                !self.iter_uses(&reference).all(is_paid),
+                "a paid reference is listed as lost"
+            );
+        }
+        Ok(())
+    }
+
     fn find_payment(&self, order: &Order) -> Option<&Receipt> {
-        (self.validators.iter_receipts()).find(|it| {
-            Memo::decode(it.transfer.to_ref().get_memo()).body
-                == order.reference.as_str().as_bytes()
-        })
+        let body = Memo::decode(&order.payment.memo).body;
+        (self.validators.iter_receipts())
+            .find(|it| Memo::decode(it.transfer.to_ref().get_memo()).body == body)
     }
 
     /// The source may be behind, and may withhold the header.
@@ -420,6 +590,8 @@ fn each_weakening_is_caught() {
         (Weakening::IdFromClock, "paid twice"),
         (Weakening::IgnoredGeneration, "not listed"),
         (Weakening::NoServiceMark, "paid twice"),
+        (Weakening::NoAttemptLog, "not listed"),
+        (Weakening::NoAttemptLog, "pending payment is refused"),
         (Weakening::RedatedRequest, "paid twice"),
         (Weakening::UnenforcedDeadline, "rejected"),
         (Weakening::EarlyGeneration, "paid twice"),

@@ -9,6 +9,8 @@ use morrow_types::{
     TransferId, TrustRow,
 };
 
+use crate::account::LogGap;
+
 pub struct Block {
     pub header: LogHeader,
     pub receipts: Vec<Receipt>,
@@ -19,6 +21,7 @@ pub struct Validators {
     pub verifier: Arc<LogVerifier>,
     pub log: Vec<Block>,
     pub received: Vec<Transfer>,
+    pub gaps: Vec<LogGap>,
     pub clock_ms: u64,
     pub enforces_deadlines: bool,
 }
@@ -30,6 +33,7 @@ impl Validators {
             verifier: genesis.create_verifier().unwrap().into(),
             log: Vec::new(),
             received: Vec::new(),
+            gaps: Vec::new(),
             enforces_deadlines: true,
             clock_ms: 1_900_000_000_000,
         };
@@ -94,6 +98,10 @@ impl Validators {
             ..table.get_last_row().clone()
         };
         table.add_generation(row).unwrap();
+        self.gaps.push(LogGap {
+            height: header.height,
+            times_ms: self.log[kept_count - 1].header.timestamp_ms + 1..self.clock_ms,
+        });
         self.verifier = LogVerifier::new(table).unwrap().into();
         lost.into_iter().flat_map(|it| it.receipts).collect()
     }

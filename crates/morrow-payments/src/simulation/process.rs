@@ -13,6 +13,7 @@ pub struct Process {
     loaded: Arc<Mutex<Version>>,
     /// While this is set, the process has the write lock.
     pub commit: Option<Commit>,
+    pub service_id: u64,
 }
 
 impl Process {
@@ -28,6 +29,7 @@ impl Process {
             engine: engine.unwrap(),
             loaded,
             commit: None,
+            service_id: rand::random(),
         }
     }
 

@@ -27,8 +27,8 @@ pub struct Activity {
     failed_at: Option<Instant>,
     /// Whether the cursor has reached the key's cutover.
     pub is_retired: bool,
-    /// Whether this process is a service whose mark is stored.
-    pub has_service_mark: bool,
+    /// The start of the running write to the attempt log.
+    append_started_at: Option<Instant>,
     /// Whether payments wait for no commit.
     pub defers_attempts: bool,
     /// Whether the latest commit that got the write lock has failed.
@@ -47,7 +47,6 @@ impl Activity {
     }
 
     pub fn record_engine(&mut self, engine: &Engine) {
-        self.has_service_mark |= engine.can_defer_attempts();
         self.is_retired = engine.find_passed_cutover(Timestamp(0)).is_some();
     }
 
@@ -62,7 +61,19 @@ impl Activity {
         }
     }
 
+    pub fn record_append_start(&mut self) {
+        self.append_started_at = Some(Instant::now());
+    }
+
+    pub fn record_append_end(&mut self, is_failure: bool) {
+        self.append_started_at = None;
+        self.failed_at = is_failure.then(Instant::now).or(self.failed_at);
+    }
+
     pub fn find_unready_cause(&self) -> Option<UnreadyCause> {
+        if (self.append_started_at).is_some_and(|it| it.elapsed() > MAX_STEP_DURATION) {
+            return Some(UnreadyCause::TransactionStalled);
+        }
         let delays_payments =
             |start: Instant| !self.defers_attempts && start.elapsed() > MAX_STEP_DURATION;
         match self.step {

@@ -14,6 +14,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use tempfile::NamedTempFile;
 
 use super::activity::is_lock_timeout;
+use super::attempt_log::{AttemptLogs, delete_segment};
 use super::claim::InodeClaim;
 use super::damage::classify_error;
 use super::lock_file::{Header, LockFile};
@@ -27,7 +28,8 @@ use crate::engine::summary::Summary;
 use crate::store::{self, StoreReader};
 
 /// Versions 1 and 2 are JSON lines. Version 3 has no checksums, and versions 4 and 5 have no block times.
-const FORMAT_VERSION: u32 = 6;
+/// The services of version 6 have no attempt logs.
+pub(super) const FORMAT_VERSION: u32 = 7;
 const APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
 /// Release 0.5.0 wrote this, and earlier ones did while a file was closed. Release 0.4 deletes the
 /// write-ahead log of a file that has it unless the lock file is empty, and only then reads the version.
@@ -49,7 +51,8 @@ pub struct Database {
     session: Arc<Mutex<Session>>,
     /// Closing the connections deletes the log, which must not reappear beside a restored file.
     _directory: SyncOnDrop,
-    claim: Arc<InodeClaim>,
+    /// It holds the claim of the inode.
+    attempt_logs: AttemptLogs,
     lock_file: LockFile,
 }
 
@@ -146,7 +149,7 @@ impl Database {
                 lock_file.clear_stamps()?;
             }
         }
-        let claim = Arc::new(claim);
+        let attempt_logs = AttemptLogs::new(&real_path, Arc::new(claim));
         let mut file = Self {
             session: Arc::new(Mutex::new(Session::open(
                 connect(&real_path)?,
@@ -154,34 +157,37 @@ impl Database {
             )?)),
             connection,
             _directory: directory,
-            claim: claim.clone(),
+            attempt_logs: attempt_logs.clone(),
             lock_file,
         };
-        let has_killed_service = |it: &mut Engine| {
-            !it.summary
-                .service_marks
-                .keys()
-                .all(|id| claim.has_user(*id))
+        let ended_segments = attempt_logs.list_ended_segments()?;
+        // A generation also withdraws the attempts of a service that is still running.
+        let needs_attempts = |it: &mut Engine| {
+            attempt_logs.has_ended_service(it)
+                || !(it.has_account_generation() || it.summary.service_marks.is_empty())
         };
-        if is_adopted || is_alone || file.query_flag(has_killed_service) {
+        if is_adopted || is_alone || !ended_segments.is_empty() || file.query_flag(needs_attempts) {
             let migrated_paths = file.run_transaction(|engine| {
                 if is_adopted {
                     engine.adopt_network();
                 }
-                engine.record_killed_services(|id| claim.has_user(id));
+                attempt_logs.import_attempts(engine)?;
                 if !is_alone {
                     return Ok(Vec::new());
                 }
                 migration::copy_pending_files(path, engine)
             })?;
             migrated_paths.iter().try_for_each(fs::remove_file)?;
+            ended_segments
+                .iter()
+                .try_for_each(|it| delete_segment(it))?;
         }
         file.lock_file.admit_others()?;
         Ok(file)
     }
 
-    pub fn get_user_id(&self) -> u64 {
-        self.claim.get_user_id()
+    pub fn get_attempt_logs(&self) -> AttemptLogs {
+        self.attempt_logs.clone()
     }
 
     /// The result must be dropped before the database.
@@ -232,7 +238,10 @@ fn stamp_and_convert(path: &Path, account: &Arc<Account>, version: u32, stamp: i
     reader.lock_connection().execute_batch("BEGIN IMMEDIATE")?;
     if version < FORMAT_VERSION {
         tracing::info!("converting the state file from format {version}");
-        migration::migrate_in_place(&connect(path)?, &reader, account, version)?;
+        match version {
+            6 => migration::migrate_format_6(&reader.lock_connection(), account)?,
+            _ => migration::migrate_in_place(&connect(path)?, &reader, account, version)?,
+        }
     }
     let connection = reader.lock_connection();
     connection.pragma_update(None, "application_id", APPLICATION_ID)?;

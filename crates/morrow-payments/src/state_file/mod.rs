@@ -1,6 +1,7 @@
 //! An account's durable record of references, in one SQLite file.
 
 mod activity;
+mod attempt_log;
 mod claim;
 mod damage;
 mod file;
@@ -20,30 +21,44 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use attempt_log::AttemptLogs;
 pub(crate) use damage::TransactionError;
 use file::Database;
 use morrow_crypto::PublicKey;
-use morrow_types::{Height, LogHeader, LogVerifier, Network, Receipt};
+use morrow_types::{Genesis, Height, LogHeader, LogVerifier, Network, Receipt};
 pub use suspension::defer_suspension;
 pub(crate) use threads::Durability;
 use threads::Threads;
 
-use crate::account::Account;
+use crate::account::{Account, LogGap};
 use crate::decision::find_state;
 use crate::engine::errors::check_sender;
 use crate::engine::summary::{self, Summary};
 use crate::engine::{Change, Engine};
+use crate::store::AttemptRecord;
 use crate::{
-    LogSpan, LostPayment, Origin, PaymentKey, PolicyViolation, Reference, ReferenceState,
-    Settlement, Timestamp, UnreadyCause,
+    GenerationStart, LogSpan, LostPayment, MIN_REFERENCE_WINDOW, Origin, PaymentKey,
+    PolicyViolation, Reference, ReferenceState, Settlement, Timestamp, UnreadyCause,
 };
 
 /// An open record. Clones and tasks share it, and other processes can open the same file.
 #[derive(Clone)]
 pub struct StateFile {
     pub(crate) account: Arc<Account>,
-    user_id: u64,
     threads: Arc<Threads>,
+    attempt_logs: AttemptLogs,
+}
+
+/// Why the lists of a state file can lack a reference.
+#[derive(Clone, Debug, Default)]
+pub struct Omissions {
+    /// Another copy, or the file that a backup has replaced, may have paid in the blocks that these
+    /// generations have withdrawn.
+    pub generations: Vec<GenerationStart>,
+    /// Whether the reference window had forgotten payments of those blocks.
+    pub has_forgotten_losses: bool,
+    /// Whether a gateway has ended without a complete attempt log, and its ids may not have expired.
+    pub has_unrecorded_attempts: bool,
 }
 
 impl StateFile {
@@ -69,7 +84,7 @@ impl StateFile {
         let file = file.context(description.clone())?;
         Ok(Self {
             account,
-            user_id: file.get_user_id(),
+            attempt_logs: file.get_attempt_logs(),
             threads: Threads::spawn(file, description)?.into(),
         })
     }
@@ -155,12 +170,56 @@ impl StateFile {
         Ok(())
     }
 
-    /// Returns the withdrawn payments that have not been paid again.
-    pub async fn list_lost_payments(&self) -> Result<Vec<LostPayment>> {
-        self.query(Engine::list_lost_payments).await
+    /// Like [`Self::synchronize_trust`], and must precede it. It also keeps the reference window from
+    /// counting the time that each generation of `genesis` has withdrawn.
+    pub async fn synchronize_genesis(&self, genesis: &Genesis) -> Result<()> {
+        let gaps = genesis.generations.iter().map(|signed| {
+            let kept = signed.generation.get_kept_header();
+            LogGap {
+                height: kept.map_or(Height(1), |it| it.height.plus(1)),
+                times_ms: kept.map_or(0, |it| it.timestamp_ms + 1)
+                    ..signed.generation.min_timestamp_ms,
+            }
+        });
+        self.account.set_log_gaps(gaps.collect());
+        self.synchronize_trust(genesis.create_verifier()?.into())
+            .await
     }
 
-    /// Lets this process send payments without storing their attempts first, except the rows of files.
+    /// Returns the withdrawn payments that have not been paid again, among this key's and the
+    /// `earlier_losses` of its predecessors.
+    pub async fn list_lost_payments(
+        &self,
+        earlier_losses: Vec<LostPayment>,
+    ) -> Result<Vec<LostPayment>> {
+        self.query(|it| it.list_lost_payments(earlier_losses)).await
+    }
+
+    /// Returns what [`Self::list_lost_payments`] and [`Self::remove_expired_attempts`] cannot know.
+    pub async fn get_omissions(&self) -> Result<Omissions> {
+        self.query(|engine| {
+            Ok(Omissions {
+                generations: engine.list_generation_starts(),
+                has_forgotten_losses: engine.summary.has_forgotten_losses,
+                has_unrecorded_attempts: engine.has_unrecorded_attempts(engine.network_number),
+            })
+        })
+        .await
+    }
+
+    /// Stores the attempts that other services have only in their attempt logs.
+    pub async fn import_attempts(&self) -> Result<()> {
+        let logs = self.attempt_logs.clone();
+        self.execute(move |it| logs.import_attempts(it)).await
+    }
+
+    /// Returns once `record` is durable in this service's attempt log. Concurrent calls share a sync.
+    pub(crate) async fn append_attempts(&self, record: AttemptRecord) -> Result<()> {
+        let bytes = record.into_bytes(self.attempt_logs.get_service_id());
+        self.threads.append_attempts(bytes).await
+    }
+
+    /// Lets this process store its attempts in an attempt log, except those of the rows of files.
     /// `stores_receipts` applies to every process that reads this network's log into the file.
     /// So does `reference_window`, after which payments are forgotten.
     pub async fn start_service(
@@ -168,7 +227,12 @@ impl StateFile {
         stores_receipts: bool,
         reference_window: Option<Duration>,
     ) -> Result<()> {
-        let service_id = self.user_id;
+        ensure!(
+            reference_window.is_none_or(|it| it >= MIN_REFERENCE_WINDOW),
+            "reference_window is {reference_window:?}, expected at least {MIN_REFERENCE_WINDOW:?}"
+        );
+        let service_id = self.attempt_logs.get_service_id();
+        self.threads.append_attempts(Vec::new()).await?;
         self.execute(move |engine| {
             engine.set_service_id(service_id);
             engine.summary.reference_window_ms =
@@ -225,8 +289,7 @@ impl StateFile {
         self.execute(|engine| {
             let mut references = Vec::new();
             for entry in engine.remove_expired_attempts()? {
-                references.extend(entry.reference);
-                references.extend(entry.competitors.into_keys().map(Reference));
+                references.extend(entry.iter_spellings());
             }
             Ok(references)
         })
@@ -237,7 +300,7 @@ impl StateFile {
     pub(crate) async fn skip_blocks(&self, height: Height) -> Result<()> {
         ensure!(
             self.execute(move |it| it.skip_blocks(height)).await?,
-            "no block was skipped, because a gateway that is running or was killed may have paid in them without storing its attempts. Use --archive, or check that gateway's last requests against your ledger and add --ignore-unrecorded-attempts"
+            "no block was skipped, because a gateway may have paid in them that is running, or whose attempt log is missing or damaged. Use --archive, or check that gateway's last requests against your ledger and add --ignore-unrecorded-attempts"
         );
         Ok(())
     }

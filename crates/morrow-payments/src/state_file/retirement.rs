@@ -7,9 +7,8 @@ use morrow_client::get_unix_ms;
 use morrow_crypto::PublicKey;
 
 use super::StateFile;
-use crate::decision::find_state;
+use crate::Timestamp;
 use crate::rotation::Retirement;
-use crate::{LostPayment, Origin, Reference, ReferenceState, Timestamp};
 
 impl StateFile {
     /// Ends the key's payments at the first possible time from `earliest` on, and returns that time.
@@ -70,32 +69,6 @@ impl StateFile {
                 .retirement
                 .take_if(|it| it.successor.is_none());
             Ok(())
-        })
-        .await
-    }
-
-    /// Returns those of another key's `payments` whose references this key has not paid.
-    pub async fn filter_repaid_payments(
-        &self,
-        payments: Vec<LostPayment>,
-    ) -> Result<Vec<LostPayment>> {
-        self.query(move |engine| {
-            let mut unpaid = Vec::new();
-            for payment in payments {
-                let account = payment.account.as_deref().map(str::parse).transpose()?;
-                let state = match payment.reference.as_deref() {
-                    Some(text) => find_state(
-                        engine,
-                        &Reference(text.into()).with_account(account.as_ref()),
-                        Origin::Program,
-                    )?,
-                    None => None,
-                };
-                if !matches!(state, Some(ReferenceState::Paid(_))) {
-                    unpaid.push(payment);
-                }
-            }
-            Ok(unpaid)
         })
         .await
     }

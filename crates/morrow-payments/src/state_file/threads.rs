@@ -1,7 +1,7 @@
 //! One thread runs the jobs that wait for no write. Another runs the others, and stores the changes of all.
+//! A third writes the attempt log.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use super::TransactionError;
 use super::activity::Activity;
+use super::attempt_log::{AttemptLogWriter, delete_segment};
 use super::file::Database;
 use super::session::Session;
 use crate::engine::Engine;
@@ -20,6 +21,9 @@ use crate::engine::errors::Damaged;
 const MAX_JOBS_PER_COMMIT: usize = 4096;
 /// The least time between a commit and one that no job waits for.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a service moves its open attempts into the state file. It limits the size of its attempt
+/// log, which a file and `reconcile` import while they have the write lock.
+const SEGMENT_DURATION: Duration = Duration::from_secs(5);
 /// In receipts, of about 1 KB each. A payment has two. Above it, jobs wait for their commit again.
 const MAX_BACKLOG_SIZE: usize = 1 << 20;
 
@@ -30,7 +34,8 @@ pub enum Durability {
     Optional,
     /// Only while commits fail or fall far behind.
     Deferred,
-    /// Like `Deferred` in a service whose mark is stored, and otherwise like `Required`.
+    /// Like `Deferred` in a service whose mark is stored, and otherwise like `Required`. If it is deferred,
+    /// the caller must append its attempts to the attempt log.
     DeferredInService,
     Required,
 }
@@ -40,12 +45,16 @@ type Reply = Box<dyn FnOnce(&Result<()>)>;
 /// It gets `None` if the state file has failed before it.
 type Job = Box<dyn FnOnce(Option<&mut Engine>) -> (Reply, Result<()>) + Send>;
 
+/// Records of the attempt log, and the receiver of the result of their write.
+type Append = (Vec<u8>, oneshot::Sender<Result<(), TransactionError>>);
+
 /// Dropping it stores the remaining changes, and closes the file.
 pub struct Threads {
     shared: Arc<Shared>,
     jobs: mpsc::Sender<(Durability, Job)>,
-    /// Dropped after `jobs`, whose closing ends them in turn.
-    _threads: [JoinOnDrop; 2],
+    appends: mpsc::Sender<Append>,
+    /// Dropped after `jobs` and `appends`, whose closing ends them in turn.
+    _threads: [JoinOnDrop; 3],
 }
 
 struct Shared {
@@ -53,6 +62,7 @@ struct Shared {
     description: String,
     activity: Mutex<Activity>,
     is_commit_requested: AtomicBool,
+    attempt_log: Mutex<AttemptLogWriter>,
 }
 
 struct JoinOnDrop(Option<JoinHandle<()>>);
@@ -69,10 +79,14 @@ impl Threads {
             description,
             activity: Mutex::default(),
             is_commit_requested: false.into(),
+            attempt_log: AttemptLogWriter::new(database.get_attempt_logs()).into(),
         });
         let ((jobs, job_queue), (writes, write_queue)) = (mpsc::channel(), mpsc::channel());
-        let (session, [first, second]) = (database.get_session(), [shared.clone(), shared.clone()]);
+        let (session, (appends, append_queue)) = (database.get_session(), mpsc::channel());
+        let [first, second, third] = [(); 3].map(|()| shared.clone());
         let threads = [
+            (Builder::new().name("attempt-log".to_owned()))
+                .spawn(move || third.run_appends(&append_queue))?,
             (Builder::new().name("payments".to_owned()))
                 .spawn(move || first.run_jobs(session, &job_queue, &writes))?,
             (Builder::new().name("state-file".to_owned()))
@@ -81,12 +95,23 @@ impl Threads {
         Ok(Self {
             shared,
             jobs,
+            appends,
             _threads: threads.map(|it| JoinOnDrop(Some(it))),
         })
     }
 
     pub fn get_activity(&self) -> Activity {
         *self.shared.activity.lock()
+    }
+
+    /// Returns once `records` are durable in the attempt log.
+    pub async fn append_attempts(&self, records: Vec<u8>) -> Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        // If the thread has ended, `sender` is dropped, which `receiver` reports.
+        let _ = self.appends.send((records, sender));
+        Ok(receiver
+            .await
+            .context("the attempt log's thread has stopped")??)
     }
 
     pub fn submit_job<T: Send + 'static, F: FnOnce(&mut Engine) -> Result<T> + Send + 'static>(
@@ -162,40 +187,68 @@ impl Shared {
         }
     }
 
+    fn run_appends(&self, queue: &mpsc::Receiver<Append>) {
+        for first in queue {
+            let appends = std::iter::once(first).chain(queue.try_iter().take(MAX_JOBS_PER_COMMIT));
+            let (records, senders): (Vec<_>, Vec<_>) = appends.unzip();
+            self.activity.lock().record_append_start();
+            let result = self.attempt_log.lock().append_records(&records.concat());
+            self.activity.lock().record_append_end(result.is_err());
+            let result = result.with_context(|| self.description.clone());
+            for sender in senders {
+                drop(sender.send(result.as_ref().copied().map_err(TransactionError::from)));
+            }
+        }
+    }
+
     fn run_commits(&self, mut database: Database, queue: &mpsc::Receiver<Option<Job>>) {
-        let mut committed_at = Instant::now();
-        loop {
-            let first = match queue.recv_timeout(COMMIT_INTERVAL) {
-                Ok(job) => job,
-                // A file may ask for the attempts of a service that no block reaches.
-                Err(RecvTimeoutError::Timeout) if self.activity.lock().has_service_mark => None,
-                Err(RecvTimeoutError::Timeout) => continue,
-                Err(RecvTimeoutError::Disconnected) => break,
-            };
+        let (mut committed_at, mut segment_started_at) = (Instant::now(), Instant::now());
+        for first in queue {
             let delay = COMMIT_INTERVAL.saturating_sub(committed_at.elapsed());
             let first = first.or_else(|| queue.recv_timeout(delay).ok().flatten());
             let jobs = Vec::from_iter(
                 (first.into_iter()).chain(queue.try_iter().take(MAX_JOBS_PER_COMMIT).flatten()),
             );
             self.is_commit_requested.store(false, Ordering::SeqCst);
+            let mut first_segment = None;
+            if segment_started_at.elapsed() >= SEGMENT_DURATION {
+                segment_started_at = Instant::now();
+                first_segment = self
+                    .log_failure(self.attempt_log.lock().end_segment())
+                    .flatten();
+            }
             if !jobs.is_empty()
-                || database.query_flag(|it| it.check_for_changes() || it.has_attempt_request())
+                || first_segment.is_some()
+                || database.query_flag(Engine::check_for_changes)
             {
-                self.commit_jobs(&mut database, jobs);
+                self.commit_jobs(&mut database, jobs, first_segment);
                 committed_at = Instant::now();
             }
         }
-        if database.query_flag(|engine| engine.can_defer_attempts() || engine.check_for_changes())
-            && let Err(error) = database.run_transaction(Engine::remove_service_mark)
-        {
-            tracing::warn!(
-                "{}: {error:#}; run `morrow reconcile` before validators prune these payments",
-                self.description
-            );
+        let is_service = self.attempt_log.lock().has_segments();
+        if is_service || database.query_flag(Engine::check_for_changes) {
+            match database.run_transaction(Engine::remove_service_mark) {
+                Ok(()) => self.delete_segments(u64::MAX),
+                Err(error) => tracing::warn!(
+                    "{}: {error:#}; run `morrow reconcile` before validators prune these payments",
+                    self.description
+                ),
+            }
         }
     }
 
-    fn commit_jobs(&self, database: &mut Database, jobs: Vec<Job>) {
+    /// Deletes the segments of the attempt log below `first_segment`.
+    fn delete_segments(&self, first_segment: u64) {
+        let paths = self.attempt_log.lock().release_segments(first_segment);
+        self.log_failure(paths.iter().try_for_each(|it| delete_segment(it)));
+    }
+
+    fn log_failure<T>(&self, result: Result<T>) -> Option<T> {
+        (result.inspect_err(|error| tracing::warn!("{}: {error:#}", self.description))).ok()
+    }
+
+    /// With `first_segment`, the commit also stores the attempts of the earlier segments.
+    fn commit_jobs(&self, database: &mut Database, jobs: Vec<Job>, first_segment: Option<u64>) {
         let (mut jobs, mut replies) = (jobs.into_iter(), Vec::new());
         self.activity.lock().record_start();
         let result = database.run_transaction(|engine| {
@@ -206,7 +259,7 @@ impl Shared {
                 result
             })?;
             self.activity.lock().record_engine(engine);
-            engine.answer_attempt_request()
+            first_segment.map_or(Ok(()), |it| engine.advance_service_mark(it))
         });
         self.activity.lock().record_end(result.as_ref().err());
         replies.extend(jobs.map(|job| job(None).0));
@@ -215,5 +268,8 @@ impl Shared {
             tracing::warn!("{error:#}");
         }
         replies.into_iter().for_each(|reply| reply(&result));
+        if let (Ok(()), Some(first_segment)) = (result, first_segment) {
+            self.delete_segments(first_segment);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Stores an engine's commits as immutable pages. SQLite only makes a commit atomic, and lets several
 //! processes and a backup share the file: a payment changes no page that an earlier commit has written.
 
+mod attempt_records;
 mod entries;
 mod filter;
 mod index;
@@ -11,6 +12,7 @@ mod receipts;
 mod run;
 
 use anyhow::Result;
+pub use attempt_records::AttemptRecord;
 use borsh::{BorshDeserialize, BorshSerialize};
 use entries::EntryCodec;
 use index::Index;
@@ -42,9 +44,20 @@ pub struct Manifest {
 }
 
 pub fn create_tables(connection: &Connection, summary: &Summary) -> Result<()> {
-    connection.execute_batch(include_str!("schema.sql"))?;
+    create_missing_tables(connection)?;
     connection.execute_batch("DELETE FROM account; INSERT INTO account VALUES (x'', 0, 0)")?;
     Manifest::default().write_root(connection, summary)
+}
+
+pub fn create_missing_tables(connection: &Connection) -> Result<()> {
+    Ok(connection.execute_batch(include_str!("schema.sql"))?)
+}
+
+/// Replaces the contents of `account`.
+pub fn write_root(connection: &Connection, bytes: &[u8]) -> Result<()> {
+    let statement = "UPDATE OR FAIL account SET summary = ?, checksum = ?";
+    (connection.prepare_cached(statement)?).execute((bytes, crc32fast::hash(bytes)))?;
+    Ok(())
 }
 
 /// Returns the verified contents of `account`, in any format since 4.
@@ -122,9 +135,6 @@ impl Manifest {
 
     /// The version comes last, so that a reader can compare it without decoding the rest.
     fn write_root(&self, connection: &Connection, summary: &Summary) -> Result<()> {
-        let bytes = encode(&(summary, self, self.version));
-        let statement = "UPDATE OR FAIL account SET summary = ?, checksum = ?";
-        (connection.prepare_cached(statement)?).execute((&bytes, crc32fast::hash(&bytes)))?;
-        Ok(())
+        write_root(connection, &encode(&(summary, self, self.version)))
     }
 }

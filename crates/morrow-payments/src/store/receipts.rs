@@ -118,31 +118,25 @@ pub fn withdraw_receipts(connection: &Connection, commit: &Commit) -> Result<()>
     )?;
     let mut removal =
         connection.prepare("DELETE FROM receipts WHERE network = ? AND sequence = ?")?;
+    let mut attempt_insert =
+        connection.prepare("INSERT INTO lost_attempts VALUES (?, ?, ?, ?, ?)")?;
     for LostRow { tag, payment } in &commit.additions.lost_rows {
-        let LostPayment {
-            account,
-            reference,
-            id,
-            height,
-            sequence,
-        } = payment;
-        insert.execute((
-            number,
-            tag,
-            reference,
-            id.as_bytes(),
-            height.0,
-            sequence,
-            account,
-        ))?;
-        removal.execute((number, sequence))?;
+        let (reference, id, account) =
+            (&payment.reference, payment.id.as_bytes(), &payment.account);
+        if let Some((Height(height), sequence)) = payment.height.zip(payment.sequence) {
+            insert.execute((number, tag, reference, id, height, sequence, account))?;
+            removal.execute((number, sequence))?;
+        } else {
+            attempt_insert.execute((number, tag, reference, id, account))?;
+        }
     }
     Ok(())
 }
 
 pub fn list_lost_rows(connection: &Connection, network_number: u32) -> Result<Vec<LostRow>> {
     let mut query = connection.prepare(
-        "SELECT tag, reference, id, height, sequence, account FROM lost_payments WHERE network = ? ORDER BY rowid",
+        "SELECT tag, reference, id, height, sequence, account FROM lost_payments WHERE network = ?1
+         UNION ALL SELECT tag, reference, id, NULL, NULL, account FROM lost_attempts WHERE network = ?1",
     )?;
     let rows = query.query_and_then([network_number], |row| {
         let (tag, reference, id, height, sequence, account) = row.try_into()?;
@@ -150,8 +144,9 @@ pub fn list_lost_rows(connection: &Connection, network_number: u32) -> Result<Ve
             account,
             reference,
             id: TransferId::from_bytes(id)?,
-            height: Height(height),
+            height: Option::map(height, Height),
             sequence,
+            may_be_repaid: false,
         };
         Ok(LostRow { tag, payment })
     })?;

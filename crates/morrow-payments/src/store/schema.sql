@@ -7,11 +7,11 @@ CREATE TABLE IF NOT EXISTS account (
 ) STRICT;
 
 -- A page never changes, and ends with its checksum. That of payments has the id of its first row.
-CREATE TABLE row_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
-CREATE TABLE index_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
-CREATE TABLE attempt_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
+CREATE TABLE IF NOT EXISTS row_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
+CREATE TABLE IF NOT EXISTS index_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
+CREATE TABLE IF NOT EXISTS attempt_pages (id INTEGER PRIMARY KEY, page BLOB NOT NULL) STRICT;
 
-CREATE TABLE receipt_groups (
+CREATE TABLE IF NOT EXISTS receipt_groups (
     -- Null once a generation has withdrawn the block. The group may be the last copy of its transfers.
     network INTEGER,
     height INTEGER NOT NULL,
@@ -21,7 +21,7 @@ CREATE TABLE receipt_groups (
     receipt_count INTEGER NOT NULL,
     page BLOB NOT NULL
 ) STRICT;
-CREATE INDEX receipt_sequences ON receipt_groups (network, height, last_sequence, first_sequence);
+CREATE INDEX IF NOT EXISTS receipt_sequences ON receipt_groups (network, height, last_sequence, first_sequence);
 
 -- The receipts that formats 3 to 5 have stored.
 CREATE TABLE IF NOT EXISTS receipts (
@@ -34,7 +34,7 @@ CREATE TABLE IF NOT EXISTS receipts (
 ) STRICT;
 
 -- For reports only: the payments whose blocks a generation has withdrawn.
-CREATE TABLE lost_payments (
+CREATE TABLE IF NOT EXISTS lost_payments (
     network INTEGER NOT NULL,
     tag BLOB NOT NULL,
     reference TEXT,
@@ -44,4 +44,13 @@ CREATE TABLE lost_payments (
     account TEXT,
     -- The withdrawn row of `receipts`, if any.
     receipt BLOB
+) STRICT;
+
+-- For reports only: the attempts that had no stored result when a generation withdrew blocks.
+CREATE TABLE IF NOT EXISTS lost_attempts (
+    network INTEGER NOT NULL,
+    tag BLOB NOT NULL,
+    reference TEXT,
+    id BLOB NOT NULL,
+    account TEXT
 ) STRICT;

@@ -132,9 +132,7 @@ pub async fn open_state_file_as(
         path.display(),
         state_file.get_network().id
     );
-    state_file
-        .synchronize_trust(genesis.create_verifier()?.into())
-        .await?;
+    state_file.synchronize_genesis(genesis).await?;
     apply_cutover(key, &state_file).await?;
     Ok(state_file)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_gateway::{Credentials, Limits, Server, Settings, Token, load_tls_server};
-use morrow_payments::{PayerConfig, StoredReceipts};
+use morrow_payments::{MIN_REFERENCE_WINDOW, PayerConfig, StoredReceipts};
 use morrow_service::dependencies::{Unavailable, retry_while_unavailable};
 use morrow_service::logging::{run_with_log_queue, schedule_exit};
 use morrow_service::read_secret_file;
@@ -95,10 +95,6 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             .await
         };
         let files = retry_while_unavailable(open_files).await?;
-        files
-            .state_file
-            .start_service(!arguments.no_stored_receipts, arguments.reference_window)
-            .await?;
         Ok((credentials, client, files))
     };
     let ((credentials, client, files), mut stop_signal) =
@@ -125,8 +121,16 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let policy = arguments.policy.load_policy()?;
     let server = Server::new(create_settings(client, credentials, policy), limits)?;
     let bind = async || bind_listener("--listen", arguments.listen);
+    let start_service = async {
+        let listener = retry_while_unavailable(bind).await?;
+        // This comes last, because its settings apply to every process of the state file.
+        state_file
+            .start_service(!arguments.no_stored_receipts, arguments.reference_window)
+            .await?;
+        anyhow::Ok(listener)
+    };
     let listener = tokio::select! {
-        result = retry_while_unavailable(bind) => result?,
+        result = start_service => result?,
         () = &mut stop_signal => return Ok(()),
     };
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
@@ -215,10 +219,7 @@ impl Arguments {
 
 fn parse_window(text: &str) -> Result<Duration> {
     let window = humantime::parse_duration(text)?;
-    ensure!(
-        window >= Duration::from_secs(600),
-        "expected at least 10min"
-    );
+    ensure!(window >= MIN_REFERENCE_WINDOW, "expected at least 10min");
     Ok(window)
 }
 

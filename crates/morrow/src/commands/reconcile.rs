@@ -1,6 +1,6 @@
 //! `morrow reconcile`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -9,8 +9,8 @@ use futures::future::join_all;
 use morrow_client::{Client, ClientConfig};
 use morrow_crypto::Digest;
 use morrow_payments::{
-    AccountName, LogImport, LogSpan, LostPayment, Payer, PayerConfig, Reference, StateFile,
-    Timestamp,
+    AccountName, GenerationStart, LogImport, LogSpan, LostPayment, Omissions, Payer, PayerConfig,
+    Reference, StateFile, Timestamp,
 };
 use morrow_types::{Height, LogVerifier, TransferId};
 use serde_json::json;
@@ -30,6 +30,7 @@ use crate::output::{print_json, print_line};
 /// exactly that needs a confirmation, so none can stay in a script.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("offline").multiple(true))]
+#[command(group = clap::ArgGroup::new("needs_attempts").multiple(true))]
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
@@ -39,14 +40,19 @@ pub struct Arguments {
     adopt_state: Option<Digest>,
     /// Skip the blocks that every listed node has pruned, from this first unread one on. You confirm
     /// that no other state file paid in them
-    #[arg(long, value_name = "HEIGHT", conflicts_with = "offline")]
+    #[arg(
+        long,
+        value_name = "HEIGHT",
+        group = "needs_attempts",
+        conflicts_with = "offline"
+    )]
     skip_pruned: Option<u64>,
-    /// Skip them although a gateway was killed. You confirm that its last requests are repeated only if
-    /// your ledger lacks them
-    #[arg(long, requires = "skip_pruned")]
+    /// Skip them, or switch the network, although a gateway's attempt log is missing. You confirm that its
+    /// last requests are repeated only if your ledger lacks them
+    #[arg(long, requires = "needs_attempts")]
     ignore_unrecorded_attempts: bool,
     /// Leave the network with this id. You confirm that the file has all of its payments
-    #[arg(long, value_name = "PREVIOUS_NETWORK_ID")]
+    #[arg(long, value_name = "PREVIOUS_NETWORK_ID", group = "needs_attempts")]
     switch_network: Option<Digest>,
     /// Accept the key's transfers with unknown random ids, from this first one on. You confirm that
     /// they pay no reference
@@ -92,14 +98,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     run_async(1, async {
         morrow_payments::defer_suspension()?;
         let account = &arguments.account;
-        let predecessors = open_predecessors(&key, &arguments.connection.load_genesis()?.0).await?;
+        let (genesis, _) = arguments.connection.load_genesis()?;
+        let predecessors = open_predecessors(&key, &genesis).await?;
         let state_file = match arguments.adopt_state {
             Some(network_id) => account.adopt_state_file(&key, &network, network_id).await?,
             None => account.open_state_file(&key, &arguments.connection).await?,
         };
+        state_file.synchronize_genesis(&genesis).await?;
         state_file.synchronize_trust(verifier.clone()).await?;
         if let Some(previous_id) = arguments.switch_network {
-            state_file.switch_network(previous_id).await?;
+            (state_file.switch_network(previous_id, arguments.ignore_unrecorded_attempts)).await?;
         }
         if let Some(first_id) = arguments.ignore_unknown_ids {
             state_file.ignore_unknown_ids(first_id).await?;
@@ -125,7 +133,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                         &client,
                         &state_file,
                         height,
-                        arguments.ignore_unrecorded_attempts,
+                        arguments.ignore_unrecorded_attempts && arguments.switch_network.is_none(),
                     )
                     .await?
                 }
@@ -246,14 +254,26 @@ async fn import_archives(
 /// In `state_files`, each key comes before its predecessors.
 async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> {
     let (mut unknown, mut paid_count) = (Vec::new(), 0);
-    let (mut files, mut lost_payments) = (BTreeSet::new(), Vec::new());
+    let (mut files, mut losses) = (BTreeSet::new(), Vec::new());
+    let mut omissions = Omissions::default();
     for state_file in state_files.iter().rev() {
+        state_file.import_attempts().await?;
         unknown.extend(state_file.remove_expired_attempts().await?);
         paid_count += state_file.count_paid_references().await?;
         files.extend(state_file.list_unfinished_files().await?);
-        lost_payments = state_file.filter_repaid_payments(lost_payments).await?;
-        lost_payments.extend(state_file.list_lost_payments().await?);
+        losses = state_file.list_lost_payments(losses).await?;
+        let own = state_file.get_omissions().await?;
+        omissions.generations = own.generations;
+        omissions.has_forgotten_losses |= own.has_forgotten_losses;
+        omissions.has_unrecorded_attempts |= own.has_unrecorded_attempts;
     }
+    let (possibly_repaid, lost): (Vec<_>, Vec<_>) =
+        losses.into_iter().partition(|it| it.may_be_repaid);
+    // A lost payment stays an attempt while its id is valid.
+    let lost_references: HashSet<_> =
+        (lost.iter().map(LostPayment::get_reference)).collect::<Result<_>>()?;
+    unknown.retain(|it| !lost_references.contains(&Some(it.clone())));
+    log_omissions(&omissions);
     let files = Vec::from_iter(files.iter().map(Timestamp::to_string));
     if is_json {
         let unknown = Vec::from_iter(unknown.iter().map(|it| match it.get_account() {
@@ -263,7 +283,11 @@ async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> 
         return print_json(&json!({
             "paid_count": paid_count,
             "unknown_references": unknown,
-            "lost_payments": lost_payments,
+            "has_unrecorded_attempts": omissions.has_unrecorded_attempts,
+            "lost_payments": lost,
+            "possibly_repaid_payments": possibly_repaid,
+            "first_withdrawn_heights": Vec::from_iter(omissions.generations.iter().map(|it| it.height)),
+            "has_forgotten_losses": omissions.has_forgotten_losses,
             "unfinished_files": files,
         }));
     }
@@ -271,18 +295,13 @@ async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> 
         "{paid_count} references are paid on this network, and {} have an unknown result",
         unknown.len()
     ))?;
-    for LostPayment {
-        account,
-        reference,
-        id,
-        height,
-        ..
-    } in lost_payments
-    {
-        let reference = reference.map_or("of another copy".to_owned(), |it| format!("{it:?}"));
-        let account = account.map_or(String::new(), |name| format!(" of account {name}"));
+    for payment in &lost {
+        print_line(format_args!("lost      {}", describe_loss(payment)?))?;
+    }
+    for payment in &possibly_repaid {
         print_line(format_args!(
-            "lost      {reference}{account}, id {id}, withdrawn from height {height}"
+            "unknown   {}; it may have been paid again, so search your ledger",
+            describe_loss(payment)?
         ))?;
     }
     for created in files {
@@ -293,4 +312,42 @@ async fn print_summary(state_files: &[&StateFile], is_json: bool) -> Result<()> 
     unknown
         .iter()
         .try_for_each(|reference| print_line(format_args!("unknown   {reference}")))
+}
+
+fn describe_loss(payment: &LostPayment) -> Result<String> {
+    let reference = payment.get_reference()?;
+    let reference = reference.map_or("of another copy".to_owned(), |it| it.to_string());
+    Ok(match payment.height {
+        Some(height) => format!(
+            "{reference}, id {}, withdrawn from height {height}",
+            payment.id
+        ),
+        None => format!(
+            "{reference}, id {}, sent before the generation and possibly acknowledged",
+            payment.id
+        ),
+    })
+}
+
+fn log_omissions(omissions: &Omissions) {
+    for GenerationStart {
+        height,
+        timestamp_ms,
+    } in &omissions.generations
+    {
+        tracing::warn!(
+            "the generation of {} has withdrawn the earlier blocks from height {height} on. A backup or another copy of the state file lacks some of their payments, so repeat every request whose receipt from before that time has a height of at least {height}",
+            Timestamp(*timestamp_ms)
+        );
+    }
+    if omissions.has_forgotten_losses {
+        tracing::warn!(
+            "the reference window had forgotten payments of withdrawn blocks. They are not listed as lost, and still count as paid; repeat them with their original creation times"
+        );
+    }
+    if omissions.has_unrecorded_attempts {
+        tracing::warn!(
+            "the attempt log of a gateway is missing or damaged, so further references may have an unknown result until the slot ends"
+        );
+    }
 }

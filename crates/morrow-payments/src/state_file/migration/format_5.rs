@@ -134,6 +134,7 @@ pub fn migrate_in_place(
             write_changes(&mut engine, reader)?;
         }
     }
+    engine.mark_attempts_as_unfinished_file()?;
     write_changes(&mut engine, reader)
 }
 

@@ -3,6 +3,7 @@
 
 mod format_3;
 mod format_5;
+mod format_6;
 mod json_lines;
 
 use std::ffi::OsString;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use anyhow::Result;
 pub use format_3::migrate_format_3;
 pub use format_5::migrate_in_place;
+pub use format_6::migrate_format_6;
 pub use json_lines::{copy_pending_files, migrate_json_lines};
 
 use super::file::{RANDOM_SUFFIX_LENGTH, build_database, sync_parent_directory};
@@ -40,6 +42,7 @@ pub(super) fn replace_file(
         // Earlier releases moved a file to another network without the user's confirmation.
         let other_number = used_numbers.iter().rfind(|it| **it != opened_number);
         engine.summary.current_network = other_number.or(used_numbers.last()).copied();
+        engine.mark_attempts_as_unfinished_file()?;
         write_changes(&mut engine, reader)
     })?;
     database.persist(path).map_err(|cause| cause.error)?;

@@ -51,6 +51,8 @@ fn history_has_the_rows_of_an_older_file_until_they_are_finished_or_abandoned() 
     let (created, later) = (Timestamp(1), Timestamp(u64::MAX));
     let fixture = Fixture::load(5);
     let first_id = fixture.run_transaction(|engine| {
+        let converted = engine.list_unfinished_files();
+        assert!(converted.into_iter().all(|it| engine.abandon_file(it)));
         let ids = Vec::from_iter((0..5000).map(|index| {
             let mut row = create_order(&format!("row-{index}"), 1);
             row.origin = Origin::File { created };
@@ -68,4 +70,23 @@ fn history_has_the_rows_of_an_older_file_until_they_are_finished_or_abandoned() 
         assert!(list_history(engine, later).is_empty());
         assert_eq!(list_history(engine, created).len(), 5005);
     });
+}
+
+#[test]
+fn converted_attempt_and_the_payments_of_its_slot_are_an_unfinished_file() {
+    // One payment of format 5 has no reference.
+    for (version, expected_count) in [(1, 6), (2, 6), (3, 6), (4, 0), (5, 5)] {
+        Fixture::load(version).run_transaction(|engine| {
+            let later = Timestamp(u64::MAX);
+            assert_eq!(
+                list_history(engine, later).len(),
+                expected_count,
+                "{version}"
+            );
+            let files = engine.list_unfinished_files();
+            assert_eq!(files.len(), expected_count.min(1));
+            assert!(files.into_iter().all(|it| engine.abandon_file(it)));
+            assert!(list_history(engine, later).is_empty());
+        });
+    }
 }

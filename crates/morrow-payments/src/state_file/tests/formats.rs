@@ -1,12 +1,12 @@
-//! The conversion of formats 4 and 5.
+//! The conversion of formats 4 to 6.
 
 use rusqlite::Connection;
 
 use super::*;
 
 #[test]
-fn formats_4_and_5_keep_their_payments_attempts_receipts_and_cursor() {
-    for (version, expected_receipts) in [(4, &[1][..]), (5, &[1, 2])] {
+fn formats_4_to_6_keep_their_payments_attempts_receipts_and_cursor() {
+    for (version, expected_receipts) in [(4, &[1][..]), (5, &[1, 2]), (6, &[1, 2])] {
         let fixture = Fixture::load(version);
         let holder = fs::File::create(fixture.path.with_added_extension("lock")).unwrap();
         holder.lock_shared().unwrap();
@@ -68,4 +68,17 @@ fn damaged_format_5_is_refused_and_not_converted() {
         let version = connection.pragma_query_value(None, "user_version", |row| row.get(0));
         assert_eq!(version, Ok(5));
     }
+}
+
+#[tokio::test]
+async fn format_6_keeps_its_lost_payment_and_the_mark_of_its_killed_gateway() {
+    let fixture = Fixture::load(6);
+    let state_file = fixture.open_state_file().unwrap();
+    let lost = state_file.list_lost_payments(Vec::new()).await.unwrap();
+    assert!(
+        (lost.iter().map(|it| (it.reference.as_deref(), it.sequence)))
+            .eq([(Some("lost"), Some(6))])
+    );
+    let omissions = state_file.get_omissions().await.unwrap();
+    assert!(omissions.has_unrecorded_attempts && omissions.generations.len() == 1);
 }

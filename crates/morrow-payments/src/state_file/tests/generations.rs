@@ -356,7 +356,11 @@ async fn lost_payment_is_listed_until_the_log_has_it_again() {
     model.send_payment().await.unwrap();
     model.send_payment().await.unwrap();
     model.start_generation(1, Vec::new()).await.unwrap();
-    let lost = model.state_file.list_lost_payments().await.unwrap();
+    let lost = model
+        .state_file
+        .list_lost_payments(Vec::new())
+        .await
+        .unwrap();
     assert!(
         lost.iter()
             .map(|it| it.id)
@@ -364,7 +368,14 @@ async fn lost_payment_is_listed_until_the_log_has_it_again() {
     );
     model.unpaid.push(payments[0].clone());
     model.send_payment().await.unwrap();
-    assert_eq!(model.state_file.list_lost_payments().await.unwrap(), []);
+    assert_eq!(
+        model
+            .state_file
+            .list_lost_payments(Vec::new())
+            .await
+            .unwrap(),
+        []
+    );
 }
 
 #[tokio::test]
@@ -443,9 +454,14 @@ async fn payment_outside_the_kept_segments_is_listed_as_lost() {
         let (kept, recovered) = model.log.split_at(model.log.len() - 1);
         let segments = [kept, recovered].map(create_segment);
         model.start_generation(0, segments.into()).await.unwrap();
-        let lost_payments = model.state_file.list_lost_payments().await.unwrap();
+        let lost_payments = model
+            .state_file
+            .list_lost_payments(Vec::new())
+            .await
+            .unwrap();
         assert!(
-            (lost_payments.iter().map(|it| it.height)).eq(abandoned.map(|it| it.header.height))
+            (lost_payments.iter().map(|it| it.height.unwrap()))
+                .eq(abandoned.map(|it| it.header.height))
         );
         for ((order, _), is_paid) in payments.iter().zip([!is_replaced, true]) {
             let decision = decide_order(&model.state_file, order).await;

@@ -1,3 +1,4 @@
+mod attempt_logs;
 mod attempts;
 mod damage;
 mod files;
@@ -85,7 +86,7 @@ impl Fixture {
         let parse_order = |line: &str| {
             let cells: Vec<_> = line.split(',').collect();
             let payment = Payment {
-                receiver: cells[1].parse().unwrap(),
+                receiver: cells[1].parse::<morrow_types::Address>().unwrap().0,
                 amount: cells[2].parse().unwrap(),
                 currency: cells[3].parse().unwrap(),
                 memo: cells[4].into(),
@@ -342,7 +343,7 @@ fn locked_foreign_or_damaged_old_file_is_refused_and_kept() {
 #[test]
 fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
     for (statements, expected) in [
-        ("PRAGMA user_version = 7", "format version is 7"),
+        ("PRAGMA user_version = 8", "format version is 8"),
         (
             "UPDATE account SET checksum = checksum + 1",
             "it is damaged",
@@ -364,7 +365,7 @@ fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
 fn database_of_another_key_is_refused() {
     let mut fixture = Fixture::load(3);
     let mut key = SigningKey::from_seed([1; 32]);
-    for _ in ["format 3", "format 6"] {
+    for _ in ["format 3", "format 7"] {
         std::mem::swap(&mut fixture.key, &mut key);
         fixture.assert_refused("is for key");
         std::mem::swap(&mut fixture.key, &mut key);

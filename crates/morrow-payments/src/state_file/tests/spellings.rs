@@ -191,3 +191,14 @@ async fn spelling_that_shares_an_id_stays_unknown_after_its_blocks_are_skipped()
         assert_eq!(state.await.unwrap(), None);
     }
 }
+
+#[tokio::test]
+async fn confirmation_of_a_spelling_fails_for_an_ordinary_payment() {
+    let fixture = Fixture::load(5);
+    let (state_file, reference) = (
+        fixture.open_state_file().unwrap(),
+        fixture.read_orders().remove(0).reference,
+    );
+    let error = state_file.confirm_spelling(reference).await.unwrap_err();
+    assert!(error.to_string().contains("omit --assume-paid"), "{error}");
+}

@@ -40,3 +40,16 @@ fn window_requires_a_recent_creation_time_from_every_process() {
     }
     account.assert_paid(&network, [1]);
 }
+
+#[test]
+fn gateway_that_fails_to_start_sets_no_window() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let flags = "--reference-window 24h --allowed-receivers missing.csv";
+    let log = GatewayProcess::try_spawn(&network, &account, 1, flags)
+        .err()
+        .unwrap();
+    assert!(log.contains("missing.csv"), "{log}");
+    assert_eq!(gateway.client.pay_reference("r1", 1).0, 200);
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rusqlite::Connection;
 
 use super::*;
-use crate::payments::sources::prune_blocks;
+use crate::payments::sources::{prune_blocks, restore_backups, start_with_backups};
 use crate::payments::{SHORT_LIFETIME, wait_for_time};
 use crate::support::assert_failure;
 
@@ -143,7 +143,7 @@ fn command_that_is_stopped_in_a_transaction_delays_no_payment() {
     account.assert_paid(&network, (1..=1).chain(101..=30_000));
 }
 
-fn lock_state_file(account: &Account) -> Connection {
+pub fn lock_state_file(account: &Account) -> Connection {
     let writer = Connection::open(&account.state_path).unwrap();
     writer.busy_timeout(TIMEOUT).unwrap();
     writer.execute_batch("BEGIN IMMEDIATE").unwrap();
@@ -172,18 +172,21 @@ fn payments_that_were_never_stored_are_not_repeated_after_a_kill() {
 }
 
 #[test]
-fn pruned_blocks_of_a_killed_gateway_are_not_skipped_without_a_confirmation() {
+fn pruned_blocks_of_a_killed_gateway_are_skipped_only_with_its_attempt_log_or_a_confirmation() {
     let mut network = TestNetwork::start(&SHORT_LIFETIME);
-    let account = Account::generate(&network, "bank");
-    let mut gateway = GatewayProcess::start(&network, &account, "");
-    let writer = lock_state_file(&account);
-    let receipt = gateway.client.pay_until_acknowledged(1..=1).remove(0);
-    gateway.stop(Signal::KILL);
-    drop(writer);
+    let [logged, account] = ["logged", "bank"].map(|it| Account::generate(&network, it));
+    let receipts = [&logged, &account].map(|account| {
+        let mut gateway = GatewayProcess::start(&network, account, "");
+        let _writer = lock_state_file(account);
+        let receipt = gateway.client.pay_until_acknowledged(1..=1).remove(0);
+        gateway.stop(Signal::KILL);
+        receipt
+    });
+    network.run_script("rm bank.key.state-attempts-*");
     prune_blocks(
         &mut network,
         4,
-        receipt["header"]["height"].as_u64().unwrap(),
+        receipts[1]["header"]["height"].as_u64().unwrap(),
     );
     let command = account.format_command("reconcile", &account.format_skip_flag(&network));
     assert_failure(
@@ -193,6 +196,39 @@ fn pruned_blocks_of_a_killed_gateway_are_not_skipped_without_a_confirmation() {
     );
     network.run_json(&(command + " --ignore-unrecorded-attempts"));
     network.run_json(&account.format_single("r2", 2));
+
+    let command = logged.format_command("reconcile", &logged.format_skip_flag(&network));
+    assert_eq!(
+        network.run_json(&command)[0]["unknown_references"],
+        json!(["r1"])
+    );
+}
+
+#[test]
+fn generation_lists_the_payments_that_a_killed_gateway_has_only_in_its_attempt_log() {
+    let mut network = start_with_backups(&[]);
+    let account = Account::generate(&network, "bank");
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let writer = lock_state_file(&account);
+    gateway.client.pay_until_acknowledged(1..=20);
+    gateway.stop(Signal::KILL);
+    drop(writer);
+    restore_backups(&mut network);
+    let reconcile = || {
+        network
+            .run_json(&account.format_command("reconcile", ""))
+            .remove(0)
+    };
+    let summary = reconcile();
+    assert_eq!(summary["lost_payments"].as_array().unwrap().len(), 20);
+    assert_eq!(
+        summary["first_withdrawn_heights"].as_array().unwrap().len(),
+        1
+    );
+    let gateway = GatewayProcess::start(&network, &account, "");
+    gateway.client.pay_until_acknowledged(1..=20);
+    assert_eq!(reconcile()["lost_payments"], json!([]));
+    account.assert_paid(&network, 1..=20);
 }
 
 /// A gateway needs one commit after it has reached the end of the log.

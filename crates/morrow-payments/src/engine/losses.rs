@@ -1,0 +1,199 @@
+//! Withdraws the payments that a generation has lost, and lists those that are not paid again.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use morrow_types::{Height, TransferId};
+use serde::Serialize;
+
+use super::{Engine, Entry, LostRow, RowBounds};
+use crate::decision::find_recorded_state;
+use crate::{Reference, ReferenceState};
+
+/// The most lost payments that the log names one by one.
+const MAX_LOGGED_PAYMENTS: usize = 20;
+
+/// A payment whose block a generation has withdrawn, or an attempt that such a block may have ordered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LostPayment {
+    /// `None` if the file knew the payment only from the log.
+    pub reference: Option<String>,
+    /// The derived account of the reference.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub account: Option<String>,
+    /// The id that was sent.
+    pub id: TransferId,
+    /// The height in the withdrawn receipt. `None` if the file has stored no result of the attempt,
+    /// although a gateway may have acknowledged it.
+    pub height: Option<Height>,
+    /// The sequence number in the withdrawn receipt.
+    pub sequence: Option<u64>,
+    /// Set if a reference window may have forgotten a later payment of the reference.
+    #[serde(skip)]
+    pub may_be_repaid: bool,
+}
+
+impl LostPayment {
+    /// Returns the reference together with its account.
+    pub fn get_reference(&self) -> Result<Option<Reference>> {
+        let account = self.account.as_deref().map(str::parse).transpose()?;
+        Ok((self.reference.as_deref())
+            .map(|it| Reference(it.into()).with_account(account.as_ref())))
+    }
+}
+
+impl LostRow {
+    fn new(entry: &Entry, reference: Option<&Reference>) -> Self {
+        let payment = LostPayment {
+            reference: reference.map(|it| it.as_str().to_owned()),
+            account: reference.and_then(|it| it.get_account().map(str::to_owned)),
+            id: entry.id,
+            height: entry.settlement.map(|it| it.height),
+            sequence: entry.settlement.map(|it| it.sequence),
+            may_be_repaid: false,
+        };
+        Self {
+            tag: entry.tag,
+            payment,
+        }
+    }
+}
+
+impl Engine {
+    /// Lists each open attempt as possibly lost. A receipt reaches its caller before the state file, so
+    /// a withdrawn block may have ordered the attempt, and the new log cannot show that.
+    /// Every kept block is before `kept_end_ms`, if that is known.
+    pub(super) fn list_attempts_as_lost(&mut self, kept_end_ms: Option<u64>) -> Result<()> {
+        for attempt in self.list_attempts()? {
+            if !self.is_expired(&attempt) && Some(self.get_last_block_ms(attempt.id)) >= kept_end_ms
+            {
+                let rows = (attempt.iter_spellings()).map(|it| LostRow::new(&attempt, Some(&it)));
+                self.additions.lost_rows.extend(rows);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the payments from `first_height` on, and leaves the rows of a backup from before it.
+    pub(super) fn withdraw_payments(&mut self, first_height: Height) -> Result<Vec<Entry>> {
+        let bounds = RowBounds {
+            height: first_height,
+            ..RowBounds::default()
+        };
+        let mut entries = Vec::new();
+        for row_id in self.find_first_row(bounds)?..self.summary.next_row_id {
+            if let Some(row) = self.read_row(row_id)?
+                && row.get_height() >= first_height
+                && row.network_number == self.network_number
+            {
+                let mut payments = self.list_payments(&row.tag)?.into_iter();
+                if payments.all(|it| it.row_id != row_id) {
+                    self.remove_row(row_id);
+                    continue;
+                }
+                let lost = LostRow::new(&row, row.reference.as_ref());
+                if entries.len() < MAX_LOGGED_PAYMENTS {
+                    let reference = &lost.payment.reference;
+                    tracing::warn!(reference, id = %row.id, "an acknowledged payment is lost");
+                }
+                self.additions.lost_rows.push(lost);
+                self.remove_entry(&row);
+                entries.push(row);
+            }
+        }
+        for entry in &entries {
+            self.restore_earlier_payment(&entry.tag)?;
+        }
+        let additions = &mut self.additions;
+        additions.withdrawn_height = additions
+            .withdrawn_height
+            .into_iter()
+            .chain([first_height])
+            .min();
+        (additions.receipts).retain(|_, it| it.certified.header.height < first_height);
+        if !entries.is_empty() {
+            tracing::warn!(
+                "{} payments from height {first_height} on are lost. `morrow reconcile` lists them; submit each reference again to pay it",
+                entries.len()
+            );
+        }
+        Ok(entries)
+    }
+
+    /// Keeps the id of each of the withdrawn `payments` that a block from `start_ms` on can order. Its
+    /// signature stays valid, so a second id for its reference could pay twice.
+    pub(super) fn keep_unexpired_ids(&mut self, payments: Vec<Entry>, start_ms: u64) {
+        for payment in payments {
+            if self.get_last_block_ms(payment.id) >= start_ms && self.has_spelling(&payment) {
+                self.attempts.record(payment.into_attempt());
+            }
+        }
+    }
+
+    /// Returns the latest loss of each reference that has not been paid again, among this key's and the
+    /// `earlier_losses` of its predecessors.
+    pub fn list_lost_payments(
+        &mut self,
+        earlier_losses: Vec<LostPayment>,
+    ) -> Result<Vec<LostPayment>> {
+        let mut rows = self.store.list_lost_rows(self.network_number)?;
+        rows.extend(self.iter_additions().flat_map(|it| &it.lost_rows).cloned());
+        // The last row of a reference counts. An attempt that is kept after a loss says less than that.
+        rows.sort_by_key(|it| (it.payment.id.get_created_ms(), it.payment.height.is_some()));
+        let (mut named, mut unnamed) = (BTreeMap::new(), BTreeMap::new());
+        let own_losses = rows.into_iter().map(|it| (Some(it.tag), it.payment));
+        let mut payments = Vec::new();
+        for (tag, payment) in (earlier_losses.into_iter().map(|it| (None, it))).chain(own_losses) {
+            match (payment.get_reference()?, tag) {
+                (Some(reference), _) => _ = named.insert(reference.0, payment),
+                (None, Some(tag)) => _ = unnamed.insert(tag, payment),
+                (None, None) => payments.push(payment),
+            }
+        }
+        for (text, mut payment) in named {
+            match find_recorded_state(self, &Reference(text))? {
+                Some(ReferenceState::Paid(it)) if self.is_repayment(it.id, &payment) => continue,
+                Some(ReferenceState::Refused(_)) => payment.may_be_repaid = true,
+                _ => {}
+            }
+            payments.push(payment);
+        }
+        for (tag, payment) in unnamed {
+            let current = self.find_payment(&tag)?;
+            if !current.is_some_and(|it| self.is_repayment(it.id, &payment)) {
+                payments.push(payment);
+            }
+        }
+        for payment in &mut payments {
+            payment.may_be_repaid |=
+                self.get_first_repayment_ms(payment) < self.summary.forgotten_before_ms;
+        }
+        payments.sort_by_key(|it| (it.sequence.is_none(), it.sequence));
+        Ok(payments)
+    }
+
+    /// Returns false if the payment with `id` is an earlier use of the reference of `lost`.
+    fn is_repayment(&self, id: TransferId, lost: &LostPayment) -> bool {
+        self.get_last_block_ms(id) >= self.get_first_repayment_ms(lost)
+    }
+
+    /// Returns the earliest block time at which the current log can hold a payment that replaces `lost`.
+    fn get_first_repayment_ms(&self, lost: &LostPayment) -> u64 {
+        let id_range = self.account.network.get_id_range(lost.id.get_created_ms());
+        let generations = self.list_generation_starts();
+        // A generation that started before the id's slot has not withdrawn it, unless block time was ahead.
+        let earlier_count = generations.partition_point(|it| it.timestamp_ms < *id_range.start());
+        let later = &generations[earlier_count.min(generations.len().saturating_sub(1))..];
+        let start_ms = later.first().map_or(0, |it| it.timestamp_ms);
+        let is_withdrawn = |height| later.iter().any(|it| it.height <= height);
+        match lost.height.is_some_and(is_withdrawn) {
+            true => start_ms,
+            false => start_ms.min(*id_range.start()),
+        }
+    }
+
+    /// Returns the last block time that can order `id`.
+    fn get_last_block_ms(&self, id: TransferId) -> u64 {
+        *self.account.network.get_id_range(id.get_created_ms()).end()
+    }
+}

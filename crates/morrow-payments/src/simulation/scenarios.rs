@@ -1,0 +1,335 @@
+//! Single schedules of generations and reference windows, on the simulation's network and state file.
+
+use super::*;
+use crate::rotation::Retirement;
+use crate::{Refusal, UnknownResult};
+
+const MINUTE_MS: u64 = 60_000;
+
+struct Scenario {
+    key: SigningKey,
+    validators: Validators,
+    version: Version,
+}
+
+impl Scenario {
+    fn new(reference_window_ms: Option<u64>) -> Self {
+        let key = SigningKey::from_seed([7; 32]);
+        let mut scenario = Self {
+            validators: Validators::new(&create_genesis()),
+            version: Version::new(Summary {
+                reference_window_ms,
+                ..Summary::new(key.public_key())
+            }),
+            key,
+        };
+        let schedule = scenario.run_job(|it| it.account.schedule);
+        let clock_ms = scenario.validators.clock_ms;
+        scenario.advance_time(schedule.get_start_ms(schedule.get_slot(clock_ms) + 1) - clock_ms);
+        scenario
+    }
+
+    /// Runs `job` in a new process that has read the whole log.
+    fn run_job<T>(&mut self, job: impl FnOnce(&mut Engine) -> T) -> T {
+        let validators = &self.validators;
+        let account = Account::new(&self.key, &validators.network).unwrap();
+        account.set_log_gaps(validators.gaps.clone());
+        Process::start(account, &self.version).run_transaction(&mut self.version, |engine| {
+            (engine.apply_change(Change::Trust(validators.verifier.clone()))).unwrap();
+            for block in &validators.log[engine.get_cursor().next_height.0 as usize - 1..] {
+                let page = LogPage {
+                    first_height: block.header.height,
+                    next_height: block.header.height.plus(1),
+                    receipts: block.receipts.clone(),
+                    header: Some(block.header),
+                    stores_receipts: false,
+                };
+                engine.apply_change(Change::Page(page.into())).unwrap();
+            }
+            job(engine)
+        })
+    }
+
+    /// The new block orders every valid transfer that was ever sent.
+    fn advance_time(&mut self, delay_ms: u64) {
+        self.validators.append_block(delay_ms, || true);
+        self.run_job(|_| ());
+    }
+
+    fn create_request(&self, reference: &str) -> Order {
+        let created = Timestamp(self.validators.clock_ms);
+        Order {
+            origin: Origin::Request { created },
+            ..create_order(reference)
+        }
+    }
+
+    fn send_order(&mut self, order: &Order) -> Decision {
+        let (decision, transfer) = self.run_job(|engine| {
+            let decision = decide_order(engine, order).unwrap();
+            match record_attempt(engine, order, decision).unwrap() {
+                Decision::Send(it) => (
+                    Decision::Send(it),
+                    engine.account.sign_order(order, it).ok(),
+                ),
+                decision => (decision, None),
+            }
+        });
+        self.validators.received.extend(transfer);
+        decision
+    }
+
+    #[track_caller]
+    fn pay_order(&mut self, order: &Order) -> Settlement {
+        assert!(matches!(self.send_order(order), Decision::Send(_)));
+        self.advance_time(1);
+        self.get_settlement(order)
+    }
+
+    #[track_caller]
+    fn get_settlement(&mut self, order: &Order) -> Settlement {
+        match self.send_order(order) {
+            Decision::Paid(settlement) => settlement,
+            _ => panic!("reference {} is not paid", order.reference),
+        }
+    }
+
+    #[track_caller]
+    fn assert_reuse_conflict(&mut self, order: &Order) {
+        let state = self.run_job(|it| find_state(it, &order.reference, order.origin).unwrap());
+        assert!(
+            matches!(
+                state,
+                Some(ReferenceState::Refused(Refusal::ReusedReference(_)))
+            ),
+            "{state:?}"
+        );
+        assert!(matches!(self.send_order(order), Decision::Refused { .. }));
+    }
+
+    /// Returns the references, each with whether it may be repaid.
+    fn list_losses(&mut self) -> Vec<(String, bool)> {
+        let losses = self.run_job(|it| it.list_lost_payments(Vec::new()).unwrap());
+        Vec::from_iter((losses.into_iter()).map(|it| (it.reference.unwrap(), it.may_be_repaid)))
+    }
+
+    fn count_transfers(&self) -> usize {
+        self.validators.iter_receipts().count()
+    }
+}
+
+fn create_order(reference: &str) -> Order {
+    Order {
+        reference: reference.parse().unwrap(),
+        payment: Payment {
+            receiver: PublicKey([1; 32]),
+            amount: 1,
+            currency: "EUR".parse().unwrap(),
+            memo: Vec::new(),
+        },
+        origin: Origin::Program,
+        is_repeat_allowed: false,
+    }
+}
+
+#[test]
+fn lost_payment_stays_listed_when_another_spelling_takes_its_tag() {
+    let mut scenario = Scenario::new(None);
+    scenario.pay_order(&create_order("kQ7a"));
+    scenario.validators.start_generation(1, 10 * MINUTE_MS);
+    scenario.pay_order(&create_order("Kq7A"));
+    assert_eq!(scenario.list_losses(), [("kQ7a".to_owned(), false)]);
+    scenario.pay_order(&create_order("kQ7a"));
+    assert_eq!(scenario.list_losses(), []);
+}
+
+#[test]
+fn forgotten_repayment_is_not_listed_as_unpaid() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let request = scenario.create_request("a");
+    scenario.pay_order(&request);
+    scenario.validators.start_generation(1, 1);
+    assert_eq!(scenario.list_losses(), [("a".to_owned(), false)]);
+    scenario.pay_order(&request);
+    scenario.advance_time(30 * MINUTE_MS);
+    assert_eq!(scenario.list_losses(), [("a".to_owned(), true)]);
+}
+
+#[test]
+fn window_does_not_count_the_time_that_a_generation_has_withdrawn() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let kept = scenario.create_request("kept");
+    let settlement = scenario.pay_order(&kept);
+    let lost = scenario.create_request("lost");
+    scenario.pay_order(&lost);
+    scenario.validators.start_generation(1, 120 * MINUTE_MS);
+    scenario.pay_order(&lost);
+    assert_eq!(scenario.get_settlement(&kept), settlement);
+    scenario.advance_time(30 * MINUTE_MS);
+    for request in [kept, lost] {
+        assert!(matches!(
+            scenario.send_order(&request),
+            Decision::Refused { .. }
+        ));
+    }
+}
+
+#[test]
+fn loss_of_a_forgotten_payment_is_reported_and_its_repeat_is_paid() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    scenario.advance_time(10 * MINUTE_MS);
+    let request = scenario.create_request("a");
+    scenario.pay_order(&request);
+    scenario.advance_time(30 * MINUTE_MS);
+    assert!(!scenario.run_job(|it| it.summary.has_forgotten_losses));
+    scenario.validators.start_generation(3, 1);
+    assert!(scenario.run_job(|it| it.summary.has_forgotten_losses));
+    scenario.pay_order(&request);
+    assert_eq!(scenario.count_transfers(), 1);
+}
+
+#[test]
+fn withdrawn_id_from_a_block_time_that_was_ahead_stays_the_only_one() {
+    for is_copy in [false, true] {
+        let (mut scenario, order) = (Scenario::new(None), create_order("a"));
+        let (correct_ms, unused_version) = (scenario.validators.clock_ms, scenario.version.clone());
+        scenario.advance_time(60 * MINUTE_MS);
+        let id = scenario.pay_order(&order).id;
+        if is_copy {
+            scenario.version = unused_version;
+            scenario.run_job(|_| ());
+        }
+        scenario.validators.clock_ms = correct_ms;
+        scenario.validators.start_generation(2, 10 * MINUTE_MS);
+        scenario.send_order(&order);
+        (0..60).for_each(|_| scenario.advance_time(MINUTE_MS));
+        assert_eq!(scenario.count_transfers(), 1);
+        assert_eq!(scenario.get_settlement(&order).id, id);
+    }
+}
+
+#[test]
+fn second_spelling_gets_no_other_id_while_its_withdrawn_one_is_valid() {
+    let mut scenario = Scenario::new(None);
+    let [first, second] = ["a", "A"].map(create_order);
+    scenario.pay_order(&first);
+    scenario.advance_time(6 * MINUTE_MS);
+    scenario.pay_order(&second);
+    scenario.validators.start_generation(3, 1);
+    assert!(matches!(
+        scenario.send_order(&second),
+        Decision::Unknown(UnknownResult::WithdrawnId { .. })
+    ));
+    scenario.advance_time(1);
+    scenario.get_settlement(&second);
+    assert_eq!(scenario.count_transfers(), 1);
+}
+
+/// Only the validators can prevent this, by starting the generation after the slot.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rehearsal_within_a_slot_pays_a_second_spelling_once() {
+    let mut scenario = Scenario::new(None);
+    let [first, second] = ["a", "A"].map(create_order);
+    scenario.send_order(&first);
+    scenario.send_order(&second);
+    scenario.advance_time(1);
+    scenario.pay_order(&second);
+    scenario.validators.start_generation(2, 1);
+    scenario.validators.received.remove(0);
+    scenario.advance_time(1);
+    assert!(
+        scenario.count_transfers() <= 1,
+        "known issue: validators have replayed both of its ids"
+    );
+}
+
+#[test]
+fn file_that_reads_the_log_before_it_has_a_window_keeps_the_later_payment() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let first = scenario.create_request("daily");
+    scenario.pay_order(&first);
+    scenario.advance_time(30 * MINUTE_MS);
+    let second = scenario.create_request("daily");
+    let settlement = scenario.pay_order(&second);
+
+    scenario.version = Version::new(Summary::new(scenario.key.public_key()));
+    assert_eq!(scenario.run_job(|it| it.get_paid_count()), 2);
+    scenario.assert_reuse_conflict(&first);
+    scenario.run_job(|it| it.summary.reference_window_ms = Some(WINDOW_MS));
+    scenario.advance_time(6 * MINUTE_MS);
+    assert_eq!(scenario.get_settlement(&second), settlement);
+}
+
+#[test]
+fn earlier_payment_of_a_reference_counts_again_once_the_later_one_is_withdrawn() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let first = scenario.create_request("daily");
+    let settlement = scenario.pay_order(&first);
+    scenario.advance_time(30 * MINUTE_MS);
+    scenario.pay_order(&scenario.create_request("daily"));
+    scenario.version = Version::new(Summary::new(scenario.key.public_key()));
+    scenario.run_job(|_| ());
+    scenario.validators.start_generation(1, 10 * MINUTE_MS);
+    assert_eq!(scenario.get_settlement(&first), settlement);
+}
+
+#[test]
+fn request_never_gets_the_payment_of_another_use_of_its_reference() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let first = scenario.create_request("rent");
+    let settlement = scenario.pay_order(&first);
+    scenario.advance_time(9 * MINUTE_MS);
+    assert_eq!(
+        scenario.get_settlement(&scenario.create_request("rent")),
+        settlement
+    );
+    scenario.advance_time(3 * MINUTE_MS);
+    scenario.assert_reuse_conflict(&scenario.create_request("rent"));
+    assert_eq!(scenario.get_settlement(&first), settlement);
+    scenario.advance_time(25 * MINUTE_MS);
+    scenario.pay_order(&scenario.create_request("rent"));
+    scenario.assert_reuse_conflict(&first);
+    scenario.run_job(|it| it.summary.reference_window_ms = None);
+    scenario.assert_reuse_conflict(&first);
+}
+
+#[test]
+fn window_forgets_the_payments_after_an_unfinished_file_and_keeps_its_rows() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let created = Timestamp(scenario.validators.clock_ms);
+    let row = Order {
+        origin: Origin::File { created },
+        ..create_order("row")
+    };
+    let settlement = scenario.pay_order(&row);
+    scenario.pay_order(&scenario.create_request("rent"));
+    scenario.advance_time(600 * MINUTE_MS);
+    scenario.pay_order(&scenario.create_request("rent"));
+    assert_eq!(
+        scenario.run_job(|it| it.list_unfinished_files()),
+        [created].into()
+    );
+    assert_eq!(scenario.get_settlement(&row), settlement);
+}
+
+#[test]
+fn retired_key_refuses_only_the_requests_that_it_may_have_forgotten() {
+    for has_payment in [false, true] {
+        let mut scenario = Scenario::new(Some(WINDOW_MS));
+        let old = scenario.create_request("old");
+        if has_payment {
+            scenario.pay_order(&old);
+        }
+        let now = Timestamp(scenario.validators.clock_ms);
+        let retire =
+            |it: &mut Engine| it.set_retirement(Retirement::new(it.account.schedule, now, now));
+        scenario.run_job(retire).unwrap();
+        scenario.advance_time(11 * MINUTE_MS);
+        let later = scenario.create_request("later");
+        scenario.advance_time(600 * MINUTE_MS);
+        let is_refused = [old.origin, Origin::Program, later.origin]
+            .map(|origin| scenario.run_job(|it| it.check_window(origin).is_some()));
+        assert_eq!(is_refused, [has_payment, has_payment, false]);
+    }
+}

@@ -1,0 +1,46 @@
+//! Converts format 6, of release 0.5.0, in place. Only the summary changes, and one table is new.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
+use morrow_crypto::PublicKey;
+use morrow_types::encode;
+use rusqlite::Connection;
+
+use crate::account::Account;
+use crate::engine::errors::{Damaged, check_sender};
+use crate::engine::summary::{NetworkState, Summary};
+use crate::state_file::file::FORMAT_VERSION;
+use crate::store::{create_missing_tables, read_root, write_root};
+
+/// The fields of [`Summary`] up to `service_marks`. No attempt log exists for a mark of format 6, so
+/// its value is irrelevant.
+type SummaryPrefix = (
+    PublicKey,
+    Vec<NetworkState>,
+    Option<u32>,
+    bool,
+    BTreeMap<[u8; 12], [u8; 16]>,
+    bool,
+    [u64; 2],
+    Option<u64>,
+    u64,
+    Vec<Range<u64>>,
+    BTreeMap<u64, u64>,
+);
+
+/// `connection` must be in a transaction.
+pub fn migrate_format_6(connection: &Connection, account: &Account) -> Result<()> {
+    let bytes = read_root(connection)?;
+    let mut rest = &bytes[..];
+    let (prefix, _request_count) =
+        <(SummaryPrefix, u64)>::deserialize(&mut rest).context(Damaged)?;
+    check_sender(&prefix.0, &account.sender)?;
+    let new = Summary::new(account.sender);
+    let added = (new.has_reused_tags, new.has_forgotten_losses);
+    write_root(connection, &[&encode(&(prefix, added)), rest].concat())?;
+    create_missing_tables(connection)?;
+    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+}
