@@ -4,6 +4,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -532,7 +533,15 @@ final class StatusReport {
         // A reader must never see part of a report.
         Path temporaryPath = Files.createTempFile(path.toAbsolutePath().getParent(), ".", ".tmp");
         transformer.transform(new DOMSource(document), new StreamResult(temporaryPath.toFile()));
+        syncPath(temporaryPath);
         Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(temporaryPath.getParent());
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (var channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
     }
 
     private static void addResult(Element transaction, Result result) {

@@ -9,6 +9,7 @@
 //! group-keys-NETWORK.json          the public group keys that the member has verified
 //! member-record                    a copy of the member's public record
 //! retained-identity.key            the identity key, while the member lacks its current share
+//! backed-up-files.json             the secret files of the last run of `backup_command`
 //! directory-id-*, vote-serial-*    public records of the votes, unless `id_directory` is set
 //! ```
 
@@ -19,7 +20,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 
 use crate::cards::get_card_directory;
-use crate::shares::list_share_directories;
+use crate::shares::{KEY_FILE_NAME, get_epochs_directory, list_share_directories};
 use crate::{SealingConfig, sync_path};
 
 /// The settings that locate and unseal a member's secrets.
@@ -44,6 +45,15 @@ impl KeyDirectory {
     pub fn get_path(&self) -> Result<PathBuf> {
         Ok(std::path::absolute(&self.key_file)?.with_file_name(""))
     }
+}
+
+/// Returns the paths of the shares, including those whose erasure has begun.
+pub fn list_share_files(key_directory: &KeyDirectory) -> Result<Vec<PathBuf>> {
+    let directories = list_directory(&get_epochs_directory(key_directory))?;
+    let mut paths = Vec::from_iter(directories.iter().map(|it| it.join(KEY_FILE_NAME)));
+    paths.push(key_directory.key_file.clone());
+    paths.retain(|path| path.exists());
+    Ok(paths)
 }
 
 /// Makes every key file durable, and the files that describe a share.

@@ -17,7 +17,7 @@ pub use files::{create_file_atomically, create_public_file, create_secret_file, 
 pub use group_keys::{load_group_keys, save_group_keys};
 pub use identity::StoredIdentity;
 use key_directory::list_directory;
-pub use key_directory::{KeyDirectory, process_all, sync_key_files};
+pub use key_directory::{KeyDirectory, list_share_files, process_all, sync_key_files};
 pub use sealing::{AccessDenied, SealingConfig, create_sealed_file, read_sealed_file};
 pub use shares::{MemberKeys, StoredShare, get_share_label, save_epoch_keys};
 pub use validator_keys::{GENESIS_SHARE_LABEL, ValidatorKeys, decode_secret};

@@ -231,24 +231,35 @@ fn run_filter(
 /// Stores the latest redacted line that is not blank in `last_line`.
 fn log_diagnostics(pipe: ChildStderr, last_line: &Mutex<Option<String>>) {
     let (mut reader, mut bytes) = (BufReader::new(pipe), Zeroizing::new(Vec::new()));
+    let mut is_continuation = false;
     while let Ok(1..) =
         (reader.by_ref().take(MAX_SEALED_BYTES as u64)).read_until(b'\n', &mut bytes)
     {
-        let runs = bytes.chunk_by(|a, b| a.is_ascii_hexdigit() && b.is_ascii_hexdigit());
-        let redacted = Vec::from_iter(runs.map(|run| {
-            if run.len() < MIN_REDACTED_DIGITS {
-                run
-            } else {
-                b"[redacted]"
-            }
-        }));
-        let line = (String::from_utf8_lossy(&redacted.concat()).trim_end()).to_owned();
+        let is_truncated = bytes.len() == MAX_SEALED_BYTES && !bytes.ends_with(b"\n");
+        let line = redact_digits(&bytes, is_continuation, is_truncated);
+        is_continuation = is_truncated;
         tracing::warn!(line, "a sealing command wrote to standard error");
         if !line.is_empty() {
             *last_line.lock().expect("no holder panics") = Some(line);
         }
         bytes.clear();
     }
+}
+
+/// A long line comes in pieces, so a short run of digits at a cut can be a part of a long one.
+fn redact_digits(piece: &[u8], is_continuation: bool, is_truncated: bool) -> String {
+    let mut runs =
+        Vec::from_iter(piece.chunk_by(|a, b| a.is_ascii_hexdigit() && b.is_ascii_hexdigit()));
+    let last_index = runs.len().saturating_sub(1);
+    for (index, run) in runs.iter_mut().enumerate() {
+        let is_at_cut = (is_continuation && index == 0) || (is_truncated && index == last_index);
+        if run.len() >= MIN_REDACTED_DIGITS || (is_at_cut && run[0].is_ascii_hexdigit()) {
+            *run = b"[redacted]";
+        }
+    }
+    String::from_utf8_lossy(&runs.concat())
+        .trim_end()
+        .to_owned()
 }
 
 /// Does not wait for the end of the pipe, which a process that `child` started may keep open.

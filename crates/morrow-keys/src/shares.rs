@@ -159,7 +159,7 @@ impl MemberKeys {
     }
 
     /// Adds the identity key of every card, and returns the first error.
-    pub(crate) fn load_card_identities(&mut self, key_directory: &KeyDirectory) -> Result<()> {
+    pub fn load_card_identities(&mut self, key_directory: &KeyDirectory) -> Result<()> {
         process_all(list_card_files(key_directory)?, |card| {
             if let Entry::Vacant(entry) = self.card_identities.entry(card.get_path().into()) {
                 entry.insert(card.read_secret(key_directory)?.identity);
@@ -188,6 +188,24 @@ impl MemberKeys {
     pub fn get_member(&self) -> Option<MemberId> {
         let retained = self.identity.as_ref().map(|identity| identity.member);
         self.shares.first().map(|share| share.member).or(retained)
+    }
+
+    /// Returns the id of a member that has only cards left, from the latest configuration that lists one
+    /// of their identities: among `known`, or beside a deleted share.
+    pub fn find_member_by_cards(
+        &self,
+        key_directory: &KeyDirectory,
+        mut known: Vec<Arc<Configuration>>,
+    ) -> Result<Option<MemberId>> {
+        for directory in list_share_directories(key_directory)? {
+            known.extend(read_configuration(&directory)?);
+        }
+        known.sort_by_key(|configuration| configuration.change.epoch);
+        let identities = Vec::from_iter(self.card_identities.values().map(SigningKey::public_key));
+        let mut members = known.iter().rev().flat_map(|it| &it.change.members);
+        Ok(members
+            .find(|it| identities.contains(&it.identity))
+            .map(|it| it.id))
     }
 
     /// Returns the member's share of `configuration`.

@@ -48,7 +48,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeline_file: Option<PathBuf>,
     /// The program and arguments that back up the key directory. The validator runs it once it has a
-    /// new share, and is ready for the change only after it succeeds.
+    /// new share, and is ready for the change only after it succeeds. It runs it again after an erasure.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backup_command: Vec<String>,
     /// The gRPC API for clients.

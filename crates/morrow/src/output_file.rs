@@ -1,7 +1,7 @@
 //! Creates the files that a command writes again on each run, without destroying any other file.
 
 use std::fs::{File, OpenOptions, Permissions};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -19,6 +19,15 @@ pub struct OutputFormat {
     pub marker: &'static str,
     /// Whether the file holds payments, and so gets mode 0600.
     pub is_private: bool,
+}
+
+/// Writes `bytes` to `file`, which is open at `path`, and makes a regular file durable.
+pub fn write_durably(mut file: File, path: &Path, bytes: &[u8]) -> Result<()> {
+    (file.write_all(bytes)).with_context(|| format!("cannot write {}", path.display()))?;
+    if file.metadata()?.is_file() {
+        morrow_keys::sync_path(path)?;
+    }
+    Ok(())
 }
 
 impl OutputFormat {

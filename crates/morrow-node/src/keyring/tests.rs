@@ -366,3 +366,45 @@ fn failed_erasure_behind_a_link_is_repeated_and_blocks_no_other_erasure() {
         assert!(!unlinked_share.exists() && !directory.config.key_file.exists());
     }
 }
+
+#[test]
+fn start_without_any_key_finishes_an_interrupted_erasure() {
+    let directory = TestDirectory::create();
+    let path = directory.save_share(1).1;
+    let retired_path = path.with_added_extension("retired");
+    fs::rename(path, &retired_path).unwrap();
+    fs::remove_file(&directory.config.key_file).unwrap();
+    assert!(FileKeyring::load(&directory.config, &directory.genesis).is_err());
+    assert!(!retired_path.exists());
+}
+
+#[test]
+fn member_whose_only_share_is_deleted_starts_with_the_identity_of_its_card() {
+    let directory = TestDirectory::create();
+    fs::remove_file(directory.save_share(1).1.join("validator.key")).unwrap();
+    fs::remove_file(&directory.config.key_file).unwrap();
+    directory.save_card(0, &deal_keys(2).1.identity);
+    let error = FileKeyring::load(&directory.config, &directory.genesis)
+        .err()
+        .unwrap();
+    assert!(error.to_string().contains("cards/card-0-"), "{error}");
+    directory.save_card(0, &deal_keys(1).1.identity);
+    assert_eq!(directory.load_keyring().member, MemberId(0));
+}
+
+#[test]
+fn sealing_error_has_no_digit_of_a_secret_that_crosses_the_length_limit() {
+    for prefix_bytes in [3960, 3980] {
+        let mut directory = TestDirectory::create();
+        let script = format!(
+            "printf '%{prefix_bytes}s%s' x {} >&2; exit 1",
+            "7".repeat(64)
+        );
+        directory.config.sealing.as_mut().unwrap().seal_command =
+            vec!["sh".into(), "-c".into(), script];
+        let card = CardSecret::generate(deal_keys(0).1.identity);
+        let result = card.save(&directory.config.to_key_directory(), CardRole::Current, 0);
+        let message = format!("{:#}", result.err().unwrap());
+        assert!(!message.contains("77777777"), "{message}");
+    }
+}

@@ -51,6 +51,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 &tls.ca_certificate,
                 encode_certificates(&api.ca_certificates),
             )?;
+            morrow_keys::sync_path(&tls.ca_certificate)?;
         }
         let node = Node {
             index,
@@ -78,6 +79,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         &path,
         serde_json::to_string_pretty(&NodeList::new(nodes))? + "\n",
     )?;
+    morrow_keys::sync_path(&path)?;
     print_line(format_args!("Wrote {count} nodes to {}", path.display()))
 }
 

@@ -90,6 +90,7 @@ fn receipts_archives_and_the_state_file_are_durable() {
             "{submit} --reference a --receiver {key} --currency EUR --amount 1 --receipt receipt.json"
         ),
         format!("{export} --output blocks.archive"),
+        "reconfigure card --directory . --config validator-0/config.toml --output card.json".into(),
     ] {
         let calls = shim.record_calls(network.create_client_command(&line));
         assert_synced(&calls, &root.join(line.rsplit(' ').next().unwrap()));

@@ -1,20 +1,101 @@
-//! Runs the operator's `backup_command`.
+//! Runs the operator's `backup_command`, and again whenever its last backup is outdated.
 
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use morrow_keys::{KeyDirectory, list_card_files, list_share_files};
+use morrow_node::{Config, Setup};
+use morrow_types::Configuration;
+use serde::{Deserialize, Serialize};
 
+use crate::files::{format_json, load_json, replace_file};
 use crate::reconfigure::KeyStore;
 
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// In the key directory: the [`SecretFiles`] of the last successful backup.
+const RECORD_FILE_NAME: &str = "backed-up-files.json";
+const MISSING_COMMAND: &str = "backup_command is not set, so back up the key directory now";
+
+/// The paths start at the key directory.
+#[derive(Serialize, Deserialize)]
+struct SecretFiles {
+    shares: BTreeSet<PathBuf>,
+    cards: BTreeSet<PathBuf>,
+}
+
+impl SecretFiles {
+    fn read_directory(directory: &KeyDirectory) -> Result<Self> {
+        let root = directory.get_path()?;
+        let shorten_path =
+            |path: &Path| anyhow::Ok(std::path::absolute(path)?.strip_prefix(&root)?.to_owned());
+        let (shares, cards) = (list_share_files(directory)?, list_card_files(directory)?);
+        Ok(Self {
+            shares: shares
+                .iter()
+                .map(|it| shorten_path(it))
+                .collect::<Result<_>>()?,
+            cards: cards
+                .iter()
+                .map(|it| shorten_path(it.get_path()))
+                .collect::<Result<_>>()?,
+        })
+    }
+
+    /// Returns whether this backup has every share of `present`, and no secret that it has erased.
+    fn is_current(&self, present: &Self) -> bool {
+        self.shares == present.shares && self.cards.is_subset(&present.cards)
+    }
+}
+
+/// Notices a share that no ceremony of this process has stored, a restart before a backup, and an erasure.
+#[derive(Default)]
+pub struct BackupMonitor {
+    /// The files at the last time when no backup was due.
+    checked: Option<SecretFiles>,
+}
+
+impl BackupMonitor {
+    /// Runs the command if its last backup is outdated. `current` is the validator's configuration.
+    pub fn update_backup(&mut self, setup: &Setup, current: &Configuration) -> Result<()> {
+        let directory = setup.config.to_key_directory();
+        let present = SecretFiles::read_directory(&directory)?;
+        if (self.checked.as_ref()).is_some_and(|it| it.is_current(&present)) {
+            return Ok(());
+        }
+        let record_path = directory.get_path()?.join(RECORD_FILE_NAME);
+        let is_recorded = load_json(&record_path, "backup record", |it: SecretFiles| {
+            Ok(it.is_current(&present))
+        });
+        // The operator has backed up the share of genesis.
+        let has_later_share = (present.shares.iter()).any(|it| it.components().count() > 1);
+        if has_later_share && !is_recorded.unwrap_or(false) {
+            if !Config::load(&setup.config_path)?.backup_command.is_empty() {
+                let store = KeyStore::open(&setup.config_path)?;
+                // The command may overwrite the only backup, which then has the only copy of that share.
+                ensure!(
+                    store.keys.find_share(current).is_some(),
+                    "the current share does not load from the key directory, so backup_command waits for it"
+                );
+                run_backup_command(&store)?;
+            } else if (self.checked.as_ref()).is_some_and(|it| it.shares != present.shares) {
+                tracing::warn!("the shares have changed, and {MISSING_COMMAND}");
+            }
+        }
+        self.checked = Some(present);
+        Ok(())
+    }
+}
 
 pub fn run_backup_command(store: &KeyStore) -> Result<()> {
     let Some((program, arguments)) = store.config.backup_command.split_first() else {
-        tracing::warn!("backup_command is not set, so back up the key directory now");
+        tracing::warn!("{MISSING_COMMAND}");
         return Ok(());
     };
+    let record = format_json(&SecretFiles::read_directory(&store.key_directory)?)?;
     // Its output could hold a key, so none of it is logged.
     let mut child = Command::new(program)
         .args(arguments)
@@ -28,6 +109,11 @@ pub fn run_backup_command(store: &KeyStore) -> Result<()> {
     while start.elapsed() < BACKUP_TIMEOUT {
         if let Some(status) = child.try_wait()? {
             ensure!(status.success(), "backup_command failed with {status}");
+            // Without the record, the next start only repeats the backup.
+            if let Err(error) = replace_file(&store.directory, RECORD_FILE_NAME, record.as_bytes())
+            {
+                tracing::warn!("{error:#}");
+            }
             return Ok(());
         }
         std::thread::sleep(POLL_INTERVAL);

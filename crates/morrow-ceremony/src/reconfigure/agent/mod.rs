@@ -64,6 +64,7 @@ pub fn run_changes(validator: &LocalValidator) -> ! {
     let mut attempts = BTreeMap::<Digest, (Attempt, RetryState)>::new();
     let (mut card_retry, mut cleanup_retry) = (RetryState::default(), RetryState::default());
     let (mut card_writer, mut cleaned_epoch) = (card::CardWriter::default(), 0);
+    let (mut backup, mut backup_retry) = (backup::BackupMonitor::default(), RetryState::default());
     loop {
         std::thread::sleep(STEP_INTERVAL);
         let (scope, approved) = validator.read_documents(|set| {
@@ -106,6 +107,9 @@ pub fn run_changes(validator: &LocalValidator) -> ! {
                 .into_iter()
                 .for_each(|it| validator.submit_package(it));
         }
+        backup_retry.run_task("cannot update the backup of the key directory", || {
+            backup.update_backup(validator.get_setup(), scope.get_current())
+        });
         if cleaned_epoch < current.epoch {
             cleanup_retry.run_task("cannot delete a superseded ceremony", || {
                 super::key_store::delete_superseded_ceremonies(

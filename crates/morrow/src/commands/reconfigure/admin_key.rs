@@ -1,6 +1,5 @@
 //! The flags that select an admin key.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -11,7 +10,7 @@ use morrow_types::MemberId;
 
 use crate::client::key_file::read_key_file;
 use crate::output::print_line;
-use crate::output_file::OutputFormat;
+use crate::output_file::{OutputFormat, write_durably};
 
 const MESSAGE_FORMAT: OutputFormat = OutputFormat {
     name: "message to sign",
@@ -56,7 +55,7 @@ impl SignerArguments {
             .write_message
             .as_ref()
             .expect("only --write-message selects an external signer");
-        MESSAGE_FORMAT.create_file(path)?.write_all(&message)?;
+        write_durably(MESSAGE_FORMAT.create_file(path)?, path, &message)?;
         print_line(format_args!(
             "Sign {} with admin key {key}, then repeat this command with --signature.",
             path.display()

@@ -1,6 +1,5 @@
 //! `morrow reconfigure card`.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -15,7 +14,7 @@ use super::admin_key::SignerArguments;
 use super::{open_epoch_source, parse_member_id};
 use crate::client::connection::ConnectionArguments;
 use crate::output::print_line;
-use crate::output_file::OutputFormat;
+use crate::output_file::{OutputFormat, write_durably};
 
 const CARD_FORMAT: OutputFormat = OutputFormat {
     name: "card",
@@ -85,9 +84,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             message: card.get_signed_bytes(),
         });
     }
-    let mut file = CARD_FORMAT.create_file(&arguments.output)?;
+    let file = CARD_FORMAT.create_file(&arguments.output)?;
     let card = draft.store_secrets()?;
-    file.write_all(format_json(&card)?.as_bytes())?;
+    write_durably(file, &arguments.output, format_json(&card)?.as_bytes())?;
     print_line(format_args!(
         "Wrote the card of {} to {}\nidentity key: {}\nadmin key: {}\nconfirmation code: {}",
         card.keys.name,

@@ -1,6 +1,7 @@
 //! `morrow reconfigure` on running validators.
 
 mod approvals;
+mod backups;
 mod bad_input;
 mod cards;
 mod group_keys;

@@ -7,7 +7,7 @@ use crate::support::{TestNetwork, assert_failure, wait_until};
 
 impl TestNetwork {
     /// Returns the digest of the change.
-    fn publish_change(&self, proposer: usize, flags: &str) -> String {
+    pub fn publish_change(&self, proposer: usize, flags: &str) -> String {
         let text = self.run_members(
             proposer..proposer + 1,
             &format!("propose --directory . {flags}"),
@@ -15,7 +15,7 @@ impl TestNetwork {
         text.split_once("Digest: ").unwrap().1.trim().to_owned()
     }
 
-    fn approve_digest(&self, ids: std::ops::Range<usize>, digest: &str) {
+    pub fn approve_digest(&self, ids: std::ops::Range<usize>, digest: &str) {
         self.run_members(ids, &format!("approve --directory . --digest {digest}"));
     }
 
@@ -26,7 +26,7 @@ impl TestNetwork {
         });
     }
 
-    fn wait_for_durable_epoch(&self, epoch: u64) {
+    pub fn wait_for_durable_epoch(&self, epoch: u64) {
         self.read_output(&format!(
             "reconfigure wait --directory . --epoch {epoch} --timeout 120"
         ));
