@@ -32,7 +32,7 @@ pub use claim::{Claim, ClaimSigner, Claimant, ExpiryKey, STATUS_NONCE_BYTES};
 pub use codec::BoundedMessage;
 #[cfg(feature = "grpc")]
 pub use convert::{DecodeError, FULL_MESSAGE_BYTES, encode_results};
-pub use credit::CreditDivider;
+pub use credit::{CreditDivider, CreditStream};
 pub use nodes::{
     ClientCredentials, ClientIdentity, NODES_FILE_NAME, NODES_FORMAT_VERSION, Node, NodeList,
     NodeListError, RecordAccess,

@@ -12,13 +12,11 @@ use morrow_types::{Transfer, TransferRef};
 
 use crate::io::Ticket;
 
-/// The most repeats that wait for one transfer. Further ones count as new submissions.
-const MAX_REPEAT_COUNT: usize = 32;
-
 struct Entry {
     hash: u64,
     transfer: Transfer,
     /// A repeat keeps its own bytes, because drivers charge a client for them until they are dropped.
+    /// That is their only limit: a second entry would have the same hash, and slow down every search.
     repeats: Vec<(Ticket, Transfer)>,
 }
 
@@ -50,9 +48,10 @@ impl RepeatTable {
     /// Joins a submission to a pending one with the same bytes, or else returns its `transfer`.
     pub fn try_join(&mut self, ticket: Ticket, transfer: Transfer) -> Result<(), Transfer> {
         let hash = self.hasher.hash_one(transfer.to_ref().as_bytes());
-        let is_match =
-            |entry: &Entry| entry.repeats.len() < MAX_REPEAT_COUNT && entry.transfer == transfer;
-        match self.entries.find_mut(hash, is_match) {
+        match self
+            .entries
+            .find_mut(hash, |entry| entry.transfer == transfer)
+        {
             Some(entry) => entry.repeats.push((ticket, transfer)),
             None => return Err(transfer),
         }

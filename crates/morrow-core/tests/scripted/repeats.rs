@@ -79,6 +79,16 @@ fn copy_with_a_forged_signature_does_not_capture_the_real_transfer() {
 }
 
 #[test]
+fn any_number_of_repeats_is_sent_once() {
+    let mut cluster = start_cluster();
+    let transfer = cluster.create_transfer();
+    for ticket in [(); 100].map(|()| cluster.submit(0, &transfer)) {
+        assert_eq!(cluster.wait_for_receipt(ticket).transfer, transfer);
+    }
+    assert_eq!(count_sent_transfers(&cluster, 0), 1);
+}
+
+#[test]
 fn every_repeat_is_answered_although_there_are_many_and_their_batch_expires() {
     let mut cluster = start_cluster();
     cluster.set_filter(|_, _, message| !matches!(message, Message::Batch(_)));

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use morrow_api::{Answer, BusyReason, CreditDivider, ExpiryKey, OrderedSubmission, proto};
+use morrow_api::{
+    Answer, BusyReason, CreditDivider, CreditStream, ExpiryKey, OrderedSubmission, proto,
+};
 use morrow_core::Refusal;
 use morrow_types::{DurableBlock, Transfer, TransferError};
 use slab::Slab;
@@ -69,12 +71,18 @@ impl Session {
     /// Returns the transfer bytes that the session may submit each second.
     pub fn get_credit(&self) -> u64 {
         let lane_rate = self.api.snapshot.get().status.credit.get_client_rate();
-        let is_own_bank = self.is_own_bank();
-        (self.lock_credit()).get_credit(self.id, is_own_bank, lane_rate)
+        let stream = self.to_credit_stream();
+        self.lock_credit().get_credit(stream, lane_rate)
     }
 
-    fn is_own_bank(&self) -> bool {
-        (self.api.authenticator).is_client_of(self.client.index, self.api.own_sender.member)
+    fn to_credit_stream(&self) -> CreditStream {
+        let client_index = self.client.index;
+        CreditStream {
+            is_own_bank: (self.api.authenticator)
+                .is_client_of(client_index, self.api.own_sender.member),
+            client_index,
+            stream_id: self.id,
+        }
     }
 
     fn lock_credit(&self) -> impl DerefMut<Target = CreditDivider> {
@@ -88,8 +96,8 @@ impl Session {
         let (mut results, received_at) = (Results::default(), Instant::now());
         let (admitted_count, mut buffer) = self.admit_submissions(&submissions).unwrap_or_default();
         let (admitted, refused) = submissions.split_at(admitted_count);
-        let is_own_bank = self.is_own_bank();
-        (self.lock_credit()).record_bytes(self.id, is_own_bank, buffer.len());
+        let stream = self.to_credit_stream();
+        self.lock_credit().record_bytes(stream, buffer.len());
         let mut tickets = Vec::with_capacity(admitted_count);
         for proto::Submission { tag, transfer } in admitted {
             match Transfer::decode(buffer.split_to(transfer.len())) {
@@ -99,7 +107,7 @@ impl Session {
                         transfer: transfer.clone(),
                         received_at,
                     });
-                    tickets.push((create_ticket(self.id, slot, is_own_bank), transfer));
+                    tickets.push((create_ticket(self.id, slot, stream.is_own_bank), transfer));
                 }
                 Err(error) => {
                     self.add_answer(&mut results, *tag, Answer::Invalid(error.to_string()));
