@@ -36,7 +36,7 @@ const ANONYMOUS_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Default)]
 pub struct ConnectionState {
     grants: Arc<Mutex<Vec<Grant>>>,
-    /// Cancelled with the first grant.
+    /// Cancelled with the first grant that can pay. The metrics token lifts no limit.
     authentication: CancellationToken,
     /// Cancelled to ask the client to use a new connection.
     reconnection: CancellationToken,
@@ -53,8 +53,10 @@ impl ConnectionState {
     pub fn record_grant(&self, grant: Grant) {
         let mut grants = self.lock_grants();
         if !grants.contains(&grant) {
+            if grant.can_pay {
+                self.authentication.cancel();
+            }
             grants.push(grant);
-            self.authentication.cancel();
         }
     }
 
@@ -66,7 +68,7 @@ impl ConnectionState {
         }
     }
 
-    /// Returns at `deadline`, or never if the client has presented a token by then.
+    /// Returns at `deadline`, or never if the client has presented the hub's token by then.
     async fn wait_for_anonymous_timeout(&self, deadline: Instant) {
         sleep_until(deadline).await;
         if self.is_authenticated() {

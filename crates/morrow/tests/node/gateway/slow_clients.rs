@@ -166,3 +166,29 @@ async fn connection_without_a_token_gets_few_streams() {
     }
     assert!(response_count > 0);
 }
+
+#[tokio::test]
+async fn metrics_token_lifts_no_limit_of_its_connection() {
+    let network = TestNetwork::initialize(&[]);
+    morrow_keys::create_secret_file(&network.directory.path().join("metrics-token"), "monitor")
+        .unwrap();
+    let account = Account::generate(&network, "bank");
+    let gateway =
+        GatewayProcess::spawn(&network, &account, 0, "--metrics-token-file metrics-token");
+    let (sender, mut response_count) = (connect_http2(&gateway.client, 0).await, 0);
+    let send_request = async || {
+        let request = http::Request::get("http://localhost/metrics")
+            .header("authorization", "Bearer monitor");
+        let mut sender = sender.clone().ready().await?;
+        sender
+            .send_request(request.body(()).unwrap(), true)?
+            .0
+            .await
+    };
+    while let Ok(response) = send_request().await {
+        assert_eq!(response.status(), 200);
+        response_count += 1;
+        assert!(response_count <= 16);
+    }
+    assert!(response_count > 0);
+}
