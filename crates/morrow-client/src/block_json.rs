@@ -50,6 +50,16 @@ impl VerifiedBlock {
     }
 }
 
+/// Appends `text` as a JSON string in ASCII, because some readers also end a line at U+2028 or U+0085.
+fn append_ascii_string(buffer: &mut Vec<u8>, text: &str) {
+    for unit in serde_json::Value::from(text).to_string().encode_utf16() {
+        match u8::try_from(unit).ok().filter(u8::is_ascii) {
+            Some(byte) => buffer.push(byte),
+            None => buffer.extend_from_slice(format!("\\u{unit:04x}").as_bytes()),
+        }
+    }
+}
+
 /// Only `end_to_end_id` needs escaping. `write!` would cost as much as verifying the transfer.
 fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferRef) {
     let id = uuid::Uuid::from_bytes(*transfer.get_id().as_bytes()).hyphenated();
@@ -78,7 +88,7 @@ fn append_transfer_json(buffer: &mut Vec<u8>, sequence: u64, transfer: TransferR
     }
     if let Some(id) = memo.end_to_end_id {
         buffer.extend_from_slice(br#","end_to_end_id":"#);
-        serde_json::to_writer(&mut *buffer, id).expect("a vector accepts every write");
+        append_ascii_string(buffer, id);
     }
     for (prefix, token) in [
         (r#","sender_token":""#, memo.sender_token),
@@ -97,4 +107,12 @@ fn append_hex(buffer: &mut Vec<u8>, bytes: &[u8]) {
     let start = buffer.len();
     buffer.resize(start + 2 * bytes.len(), 0);
     const_hex::encode_to_slice(bytes, &mut buffer[start..]).expect("two digits for each byte");
+}
+
+#[test]
+fn text_of_a_member_ends_no_line() {
+    let (text, mut buffer) = ("a\"\u{2028}\u{85}\u{1f600}", Vec::new());
+    append_ascii_string(&mut buffer, text);
+    assert!(buffer.is_ascii());
+    assert_eq!(serde_json::from_slice::<String>(&buffer).unwrap(), text);
 }

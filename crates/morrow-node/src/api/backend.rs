@@ -79,6 +79,12 @@ impl Health for SnapshotCell {
     }
 }
 
+/// The data budget is half of the link, and streams get 3/4 of it. Lanes of long transfers can use
+/// more, and streams then get an eighth above `data_usage`, so that one ledger can follow any load.
+fn get_stream_rate(data_budget: usize, data_usage: usize) -> usize {
+    (data_budget / 4 * 3).max(data_usage.min(data_budget) / 8 * 9)
+}
+
 pub struct ValidatorStreamPolicy {
     pub snapshot: SnapshotCell,
     pub authenticator: Authenticator,
@@ -86,11 +92,13 @@ pub struct ValidatorStreamPolicy {
 }
 
 impl StreamPolicy for ValidatorStreamPolicy {
-    /// The data budget is half of the link, and lanes of ordinary transfers send 3/4 of it in bytes.
-    /// Streams get as much, so one ledger can follow the highest load.
     fn get_byte_rate(&self) -> usize {
         let snapshot = self.snapshot.get();
-        snapshot.membership.configuration.change.get_data_budget() as usize / 4 * 3
+        let data_budget = snapshot.membership.configuration.change.get_data_budget();
+        get_stream_rate(
+            data_budget as usize,
+            snapshot.status.flow.data_usage_bytes_per_second,
+        )
     }
 
     fn count_peer_bytes(&self) -> u64 {
@@ -105,6 +113,14 @@ impl StreamPolicy for ValidatorStreamPolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn streams_are_faster_than_the_log_at_any_use_of_the_budget() {
+        assert_eq!(
+            [0, 400, 640, 800].map(|usage| get_stream_rate(800, usage)),
+            [600, 600, 720, 900]
+        );
+    }
 
     #[test]
     fn gap_with_a_damaged_block_is_not_pruned() {

@@ -39,7 +39,8 @@ impl Recorder {
         };
         let (records, receiver) = crossbeam_channel::bounded(MAX_QUEUED_RECORDS);
         supervisor.spawn("timeline", ThreadClass::Background, move || {
-            write_records(&path, &header, &receiver)
+            write_records(&path, &header, &receiver);
+            Ok(())
         })?;
         Ok(Some(Self {
             own_lane: None,

@@ -21,14 +21,14 @@ const MAX_FILE_BYTES: u64 = MAX_TEXT_FILE_BYTES - 2 * MIB as u64;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const HEADER_PREFIX: &[u8] = br#"{"timeline_version":"#;
 
-/// Runs until the sender is dropped. Only a failure to create the first file stops the validator.
-pub fn write_records(path: &Path, header: &Header, records: &Receiver<Record>) -> Result<()> {
-    let file = rotate_file(path, header)
-        .with_context(|| format!("cannot create timeline_file {}", path.display()))?;
-    if let Err(error) = append_records(file, path, header, records, MAX_FILE_BYTES) {
-        tracing::warn!(%error, "cannot write timeline_file; recording stops until a restart");
+/// Runs until the sender is dropped. The file is a diagnostic, so no failure stops the validator.
+pub fn write_records(path: &Path, header: &Header, records: &Receiver<Record>) {
+    let result = rotate_file(path, header)
+        .and_then(|file| append_records(file, path, header, records, MAX_FILE_BYTES));
+    if let Err(error) = result {
+        let path = path.display();
+        tracing::warn!(%path, %error, "cannot write timeline_file; recording stops until a restart");
     }
-    Ok(())
 }
 
 fn append_records(

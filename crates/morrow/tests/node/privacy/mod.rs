@@ -64,6 +64,21 @@ fn key_file_may_be_readable_by_its_group_and_no_more() {
 }
 
 #[test]
+fn validator_runs_without_its_unusable_timeline_file() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.edit_config(0, |config| {
+        config.timeline_file = Some("absent/timeline".into())
+    });
+    network.start_validators(0..3);
+    network.wait_for_log(0, "cannot write timeline_file");
+    assert!(
+        network
+            .stop_validator(0, rustix::process::Signal::TERM)
+            .success()
+    );
+}
+
+#[test]
 fn check_refuses_an_unusable_timeline_file_and_conflicting_listeners() {
     let network = TestNetwork::initialize(&[]);
     for path in ["missing/timeline.jsonl", "validator.key"] {
