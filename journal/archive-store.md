@@ -86,6 +86,7 @@ for those counts until they timed out. A node now also writes both after an eigh
 | Object below `URL/GENERATION/` | Contents |
 |---|---|
 | `coverage` | Signed: the uploaded ranges of heights |
+| `damage` | Signed: the ranges that the scrub has found damaged. Absent until it finds any. |
 | `START/catalog` | Signed: the objects of the 4,096 heights from START, each with its timestamps and its index's digest |
 | `START/FIRST-LAST.archive` | An [archive of version 4](../docs/reference/formats.md#archive), which `morrow archive verify` checks offline. It ends at 64 MiB, or after half a transfer lifetime's blocks. |
 | `START/FIRST-LAST.index` | The frame of each id and each sender, and the digest of each frame and index page |

@@ -13,6 +13,7 @@ use rangemap::{RangeMap, RangeSet};
 use crate::ObjectStore;
 use crate::catalog::{Catalog, ObjectTable};
 use crate::error::{Result, StoreError};
+use crate::retention::Task;
 use crate::summary::SummaryId;
 
 /// About 4 MiB each.
@@ -49,6 +50,7 @@ impl Default for ArchiveOptions {
 pub struct Archive {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) network: Network,
+    pub(crate) table: TrustTable,
     pub(crate) signer: PublicKey,
     pub(crate) options: ArchiveOptions,
     /// A height selects its generation, so the blocks that a later one has abandoned are never read.
@@ -65,10 +67,21 @@ pub struct Archive {
 pub(crate) struct State {
     is_loaded: bool,
     pub fork_height: Option<u64>,
-    /// The heights that were uploaded and read back.
+    /// The heights that were ever seen in the store. It never shrinks, so that a lookup in lost
+    /// objects answers `busy`, and not `pruned`.
     pub covered: RangeSet<u64>,
+    /// The heights in the latest read of the coverage. Only these can count as a copy.
+    pub recorded: RangeSet<u64>,
+    /// The heights that a scrub has found in the store, although the coverage lacks them.
+    pub unrecorded: RangeSet<u64>,
     /// The covered heights whose damage a scrub has confirmed.
     pub damaged: RangeSet<u64>,
+    /// The damaged heights that the store's own record lists.
+    pub recorded_damage: RangeSet<u64>,
+    /// See [`morrow_storage::ArchivedHeights::verified`].
+    pub verified: RangeSet<u64>,
+    /// The tasks whose latest attempt has failed.
+    pub failed_tasks: BTreeSet<Task>,
     /// The heights at which a read has found damage, for the scrub to confirm.
     pub suspect_heights: BTreeSet<u64>,
     /// The sender summaries that may be missing or damaged.
@@ -77,6 +90,11 @@ pub(crate) struct State {
 
 pub(crate) fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
     left.start.max(right.start)..left.end.min(right.end)
+}
+
+/// Returns the heights of `left` that are not in `right`.
+pub(crate) fn subtract_heights(left: &RangeSet<u64>, right: &RangeSet<u64>) -> RangeSet<u64> {
+    left.iter().flat_map(|it| right.gaps(it)).collect()
 }
 
 impl Archive {
@@ -92,6 +110,7 @@ impl Archive {
         Self {
             store,
             network,
+            table: table.clone(),
             signer,
             options,
             generations: rows
@@ -108,9 +127,7 @@ impl Archive {
     /// periodically, because another process may upload too.
     pub fn load_coverage(&self) -> Result<()> {
         for (heights, _) in self.generations.iter() {
-            for stored in self.read_coverage(heights.start)? {
-                self.add_covered_heights(intersect_ranges(&stored, heights));
-            }
+            self.set_recorded_heights(heights, &self.read_coverage(heights.start)?);
         }
         self.lock_state().is_loaded = true;
         Ok(())
@@ -133,19 +150,32 @@ impl Archive {
 
     /// Returns the covered heights that are not known to be damaged.
     pub fn get_intact_heights(&self) -> Result<RangeSet<u64>> {
-        let mut heights = self.get_covered_heights()?;
-        (self.get_damaged_heights().into_iter()).for_each(|it| heights.remove(it));
-
-        Ok(heights)
+        let covered = self.get_covered_heights()?;
+        Ok(subtract_heights(&covered, &self.get_damaged_heights()))
     }
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(crate) fn add_covered_heights(&self, heights: Range<u64>) {
-        let heights = heights.start.max(self.options.first_height)..heights.end;
-        (self.lock_state().covered).extend(Some(heights).filter(|it| !it.is_empty()));
+    /// Returns the part of `heights` that is in `range` and is not below `first_height`.
+    pub(crate) fn clip_heights(
+        &self,
+        heights: &RangeSet<u64>,
+        range: &Range<u64>,
+    ) -> RangeSet<u64> {
+        let range = range.start.max(self.options.first_height)..range.end;
+        let parts = heights.iter().map(|it| intersect_ranges(it, &range));
+        parts.filter(|it| !it.is_empty()).collect()
+    }
+
+    /// `coverage` is the stored record of the generation with the heights `generation`.
+    pub(crate) fn set_recorded_heights(&self, generation: &Range<u64>, coverage: &RangeSet<u64>) {
+        let (heights, mut state) = (self.clip_heights(coverage, generation), self.lock_state());
+        state.unrecorded = subtract_heights(&state.unrecorded, &heights);
+        state.covered.extend(heights.iter().cloned());
+        state.recorded.remove(generation.clone());
+        state.recorded.extend(heights);
     }
 
     /// Ends all reads and uploads, because an index of another log would prove false absences.
@@ -154,13 +184,15 @@ impl Archive {
         StoreError::Forked(height)
     }
 
-    /// Has the object at `height` scrubbed, if `result` shows damage.
+    /// Has the object at `height` scrubbed, if `result` shows damage. It also evicts the catalog,
+    /// because another process may have replaced the object.
     pub(crate) fn report_damage<T>(&self, height: u64, result: Result<T>) -> Result<T> {
-        if let Err(StoreError::Damaged(_)) = result
-            && let mut state = self.lock_state()
-            && state.suspect_heights.len() < MAX_SUSPECT_HEIGHTS
-        {
-            state.suspect_heights.insert(height);
+        if let Err(StoreError::Damaged(_)) = result {
+            self.catalogs.remove(&self.get_catalog_name(height));
+            let mut state = self.lock_state();
+            if state.suspect_heights.len() < MAX_SUSPECT_HEIGHTS {
+                state.suspect_heights.insert(height);
+            }
         }
         result
     }
@@ -191,6 +223,10 @@ impl Archive {
 
     pub(crate) fn get_coverage_name(&self, height: u64) -> String {
         self.get_generation_directory(height) + "/coverage"
+    }
+
+    pub(crate) fn get_damage_name(&self, height: u64) -> String {
+        self.get_generation_directory(height) + "/damage"
     }
 
     pub(crate) fn get_directory(&self, height: u64) -> String {

@@ -1,11 +1,14 @@
 //! Compresses and indexes the blocks of one object, in memory.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use morrow_storage::{ArchiveError, ArchiveFrame, ArchiveWriter, FrameBuilder};
-use morrow_types::{BlockChunk, Handover, Height, LogHeader, LogPosition, Network, encode};
+use morrow_types::{
+    BlockChunk, Handover, Height, LogHeader, LogPosition, Network, encode, get_index_epoch,
+};
 
 use crate::Archive;
 use crate::catalog::{CatalogEntry, ObjectTable};
@@ -33,6 +36,8 @@ pub(crate) struct ObjectBuilder {
     first: LogHeader,
     last: LogHeader,
     first_lane_indexes: Vec<u64>,
+    /// The epochs that the blocks reach.
+    epochs: BTreeSet<u64>,
     next_frame: FrameBuilder,
     frames: Vec<EncodedFrame>,
     keys: Vec<IndexEntry>,
@@ -51,6 +56,7 @@ impl ObjectBuilder {
             first: header,
             last: header,
             first_lane_indexes: chunks[0].lane_indexes.clone(),
+            epochs: BTreeSet::new(),
             next_frame: FrameBuilder::default(),
             frames: Vec::new(),
             keys: Vec::new(),
@@ -67,11 +73,18 @@ impl ObjectBuilder {
             extended.add_frame(&frame);
         }
         extended.last = header;
+        (extended.epochs).extend(chunks[0].lane_indexes.first().copied().map(get_index_epoch));
         Ok(builder.insert(extended))
     }
 
     pub fn get_heights(&self) -> Range<u64> {
         self.first.height.0..self.last.height.0 + 1
+    }
+
+    /// Returns the epochs whose handovers the object needs to verify, and that `handovers` lacks.
+    pub fn list_missing_epochs(&self, handovers: &[Arc<Handover>]) -> Vec<u64> {
+        let is_missing = |epoch: &u64| handovers.iter().all(|it| it.get_epoch() != *epoch);
+        self.epochs.range(1..).copied().filter(is_missing).collect()
     }
 
     pub fn is_full(&self, archive: &Archive) -> bool {

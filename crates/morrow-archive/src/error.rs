@@ -3,7 +3,7 @@
 use std::io;
 
 use morrow_client::ChainError;
-use morrow_crypto::PublicKey;
+use morrow_crypto::{KeyError, PublicKey};
 use morrow_storage::{ArchiveError, StorageError};
 
 /// A reason why the archive cannot be read or extended.
@@ -30,6 +30,10 @@ pub enum StoreError {
         "the archive and this node have different logs at height {0}; keep the archive as evidence of the fork, and use another URL"
     )]
     Forked(u64),
+    #[error("an object awaits the handover of epoch {0}")]
+    MissingHandover(u64),
+    #[error(transparent)]
+    Key(#[from] KeyError),
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]

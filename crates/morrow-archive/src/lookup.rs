@@ -12,6 +12,9 @@ use crate::archive::intersect_ranges;
 use crate::catalog::{ARCHIVE_SUFFIX, Object};
 use crate::error::{Result, StoreError, ignore_damage};
 
+/// A lookup passes over this many directories whose catalogs are lost, and then fails.
+const MAX_SKIPPED_DIRECTORIES: usize = 64;
+
 impl Archive {
     /// Searches every block that can hold `id`. If those continue above the archive, `search_from`
     /// gets the first further height, and returns the result of the stored blocks from there on.
@@ -21,9 +24,12 @@ impl Archive {
         id: &TransferId,
         search_from: impl FnOnce(Height) -> Lookup,
     ) -> Result<Lookup> {
+        let covered = self.get_covered_heights()?;
         let mut search = Search {
             archive: self,
-            covered: self.get_covered_heights()?,
+            readable: covered.clone(),
+            covered,
+            skipped_count: 0,
             sender,
             id,
             key: TransferKey::new(sender, id),
@@ -61,6 +67,9 @@ impl Archive {
 struct Search<'a> {
     archive: &'a Archive,
     covered: RangeSet<u64>,
+    /// The covered heights, without those that this search has found in no catalog.
+    readable: RangeSet<u64>,
+    skipped_count: usize,
     sender: &'a PublicKey,
     id: &'a TransferId,
     key: TransferKey,
@@ -78,14 +87,14 @@ impl<'a> Search<'a> {
 
     /// Returns the last object whose first block precedes `time_ms`. Blocks are nearly periodic, so
     /// the secant method needs few catalogs. Every third later step bisects, which bounds the worst case.
-    fn find_object_before(&self, time_ms: u64) -> Result<Option<Object<'a>>> {
+    fn find_object_before(&mut self, time_ms: u64) -> Result<Option<Object<'a>>> {
         let (mut heights, mut found) = (1..u64::MAX, None);
         // The height and the timestamp of each probed block.
         let mut probes: Vec<[f64; 2]> = Vec::new();
-        let mut has_skipped = false;
+        let mut skipped_height = None;
         for step in 1.. {
             let mut ranges = self
-                .covered
+                .readable
                 .overlapping(&heights)
                 .map(|it| intersect_ranges(it, &heights));
             let Some(first) = ranges.next().filter(|it| !it.is_empty()) else {
@@ -94,23 +103,19 @@ impl<'a> Search<'a> {
             let (low, high) = (first.start, ranges.next_back().unwrap_or(first).end - 1);
             let guess = match probes[..] {
                 [] => high,
-                [_] => low,
+                [_] => {
+                    skipped_height.map_or(low, |it: u64| u64::midpoint(it.clamp(low, high), high))
+                }
                 _ if step > 6 && step % 3 == 0 => u64::midpoint(low, high),
                 [.., [other_height, other_ms], [height, probe_ms]] => {
                     let blocks_per_ms = (height - other_height) / (probe_ms - other_ms);
                     ((height + (time_ms as f64 - probe_ms) * blocks_per_ms) as u64).clamp(low, high)
                 }
             };
-            let Some(object) = self.find_nearby_object(guess..high + 1)? else {
-                // An earlier start only makes the search longer.
-                if std::mem::replace(&mut has_skipped, true) {
-                    return Err(StoreError::Damaged(self.archive.get_catalog_name(guess)));
-                }
-                heights.end = self
-                    .archive
-                    .get_directory_heights(guess)
-                    .start
-                    .max(heights.start);
+            let guess = self.find_readable_height(guess..high + 1).unwrap_or(high);
+            // Without this directory the start can be earlier, which only makes the search longer.
+            let Some(object) = self.load_object(guess)? else {
+                skipped_height = Some(guess);
                 continue;
             };
             probes.push(
@@ -125,22 +130,32 @@ impl<'a> Search<'a> {
         Ok(found)
     }
 
-    /// Returns the first object at `heights`. It passes over one damaged catalog, whose directory
-    /// may be unrelated to the id.
-    fn find_nearby_object(&self, heights: Range<u64>) -> Result<Option<Object<'a>>> {
-        let Some(height) = self.find_covered_height(heights.clone()) else {
-            return Ok(None);
-        };
-        if let Some(object) = ignore_damage(self.archive.find_object(height))? {
-            return Ok(Some(object));
+    /// Returns `None` if no catalog has `height`, and then excludes the uncataloged heights of its directory.
+    fn load_object(&mut self, height: u64) -> Result<Option<Object<'a>>> {
+        match self.archive.find_object(height) {
+            Err(StoreError::Damaged(_)) if self.skipped_count < MAX_SKIPPED_DIRECTORIES => {
+                self.skipped_count += 1;
+                let catalog = self.archive.read_catalog(height)?;
+                let directory = self.archive.get_directory_heights(height);
+                (catalog.gaps(&directory)).for_each(|it| self.readable.remove(it));
+                Ok(None)
+            }
+            result => result.map(Some),
         }
-        let next =
-            self.find_covered_height(self.archive.get_directory_heights(height).end..heights.end);
-        next.map(|it| self.archive.find_object(it)).transpose()
     }
 
-    fn find_covered_height(&self, heights: Range<u64>) -> Option<u64> {
-        let range = self.covered.overlapping(heights.start..u64::MAX).next()?;
+    /// Returns the first object at `heights` that a catalog has.
+    fn find_nearby_object(&mut self, heights: Range<u64>) -> Result<Option<Object<'a>>> {
+        while let Some(height) = self.find_readable_height(heights.clone()) {
+            if let Some(object) = self.load_object(height)? {
+                return Ok(Some(object));
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_readable_height(&self, heights: Range<u64>) -> Option<u64> {
+        let range = self.readable.overlapping(heights.start..u64::MAX).next()?;
         intersect_ranges(range, &heights).next()
     }
 
@@ -152,7 +167,9 @@ impl<'a> Search<'a> {
                 .as_ref()
                 .is_some_and(|it| it.heights.contains(&heights.start))
             {
-                self.record_gap(match self.covered.contains(&heights.start) {
+                let skipped =
+                    heights.start..object.as_ref().map_or(heights.end, |it| it.heights.start);
+                self.record_gap(match self.covered.overlaps(&skipped) {
                     true => Lookup::Incomplete,
                     false => Lookup::Pruned,
                 });

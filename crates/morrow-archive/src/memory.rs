@@ -1,6 +1,6 @@
 //! An object store in memory, with faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -30,6 +30,7 @@ struct State {
     request_count: u64,
     /// With the numbers of the requests that it affects.
     fault: Option<(StoreFault, Range<u64>)>,
+    unreadable_names: BTreeSet<String>,
 }
 
 impl MemoryStore {
@@ -41,6 +42,11 @@ impl MemoryStore {
             fault,
             count + requests.start..count.saturating_add(requests.end),
         ));
+    }
+
+    /// Fails each read of the object `name` until it is replaced, as a bad sector does.
+    pub fn fail_reads(&self, name: &str) {
+        self.lock_state().unreadable_names.insert(name.to_owned());
     }
 
     /// Lets `edit` read, remove and alter the objects.
@@ -82,12 +88,17 @@ impl MemoryStore {
 impl ObjectStore for MemoryStore {
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let bytes = self.run_request(|objects| objects.get(name).cloned().unwrap_or_default())?;
+        if self.lock_state().unreadable_names.contains(name) {
+            return Err(io::Error::other("the object is unreadable"));
+        }
         let [start, end] = [range.start, range.end].map(|offset| bytes.len().min(offset as usize));
         Ok(bytes.slice(start..end))
     }
 
     fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.run_request(|objects| drop(objects.insert(name.to_owned(), bytes)))
+        self.run_request(|objects| drop(objects.insert(name.to_owned(), bytes)))?;
+        self.lock_state().unreadable_names.remove(name);
+        Ok(())
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<BTreeMap<String, u64>> {

@@ -4,12 +4,15 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use morrow_crypto::SigningKey;
+use morrow_storage::BlockReader;
+use rangemap::RangeSet;
 
 use crate::Archive;
-use crate::archive::intersect_ranges;
+use crate::archive::subtract_heights;
 use crate::builder::EncodedObject;
 use crate::catalog::{ARCHIVE_SUFFIX, CatalogEntry, INDEX_SUFFIX};
 use crate::error::{Result, ignore_damage};
+use crate::retention::Task;
 use crate::store::write_verified;
 
 /// Writes to an archive. Uploads and repairs may use it concurrently.
@@ -19,6 +22,7 @@ pub struct Publisher {
     /// Held while a record is read, changed and written. An update that another process overwrites
     /// is damage, which the scrub repairs from the intact objects.
     record_lock: Mutex<()>,
+    pub(crate) awaited_epochs: Mutex<RangeSet<u64>>,
 }
 
 impl Publisher {
@@ -29,11 +33,18 @@ impl Publisher {
             archive,
             key,
             record_lock: Mutex::default(),
+            awaited_epochs: Mutex::default(),
         }
     }
 
+    /// Publishes `object`, which has blocks of `blocks`. After a failure, the archive counts as no copy
+    /// until a later call succeeds.
+    pub fn upload_object(&self, object: &EncodedObject, blocks: &BlockReader) -> Result<()> {
+        (self.archive).finish_task(Task::Upload, blocks, self.publish_object(object))
+    }
+
     /// The heights count as covered only once the object, its index and both records were read back.
-    pub fn publish_object(&self, object: &EncodedObject) -> Result<()> {
+    pub(crate) fn publish_object(&self, object: &EncodedObject) -> Result<()> {
         let (archive, heights) = (&self.archive, &object.entry.heights);
         // This fails before any write if another node has taken the URL.
         archive.read_coverage(heights.start)?;
@@ -58,39 +69,57 @@ impl Publisher {
         self.write_record(&name, &Vec::from_iter(catalog.iter()))?;
         archive.catalogs.insert(name, Arc::new(catalog));
         drop(guard);
-        self.record_coverage(heights.clone())?;
+        self.record_coverage(&RangeSet::from([heights.clone()]))?;
+        archive.lock_state().damaged.remove(heights.clone());
         let summaries = archive.list_summaries(heights.start);
         archive.lock_state().suspect_summaries.extend(summaries);
         Ok(())
     }
 
-    /// Records that `heights`, which are in one generation, are intact. It also restores a lost record.
-    pub(crate) fn record_coverage(&self, heights: Range<u64>) -> Result<()> {
+    /// Adds `heights`, which the store has just shown, to the coverage.
+    pub(crate) fn record_coverage(&self, heights: &RangeSet<u64>) -> Result<()> {
         let archive = &self.archive;
         let _guard = self
             .record_lock
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
-        let (stored, generation) = (
-            archive.read_coverage(heights.start)?,
-            archive.get_generation(heights.start).0,
-        );
-        let mut coverage = stored.clone();
-        coverage.extend(
-            archive
-                .get_covered_heights()?
-                .overlapping(generation)
-                .map(|it| intersect_ranges(it, generation)),
-        );
-        coverage.insert(heights.clone());
-        if coverage != stored {
-            self.write_record(
-                &archive.get_coverage_name(heights.start),
-                &Vec::from_iter(coverage),
-            )?;
+        for (generation, _) in archive.generations.iter() {
+            let added = archive.clip_heights(heights, generation);
+            if added.is_empty() {
+                continue;
+            }
+            let stored = archive.read_coverage(generation.start)?;
+            let coverage = &stored | &added;
+            if coverage != stored {
+                let name = archive.get_coverage_name(generation.start);
+                self.write_record(&name, &Vec::from_iter(coverage.iter()))?;
+            }
+            archive.set_recorded_heights(generation, &coverage);
         }
-        archive.add_covered_heights(heights.clone());
-        archive.lock_state().damaged.remove(heights);
+        Ok(())
+    }
+
+    /// Stores what the scrub has found: the heights that the coverage has lost, and the damage, which a
+    /// later run and the nodes that only read must know too.
+    pub(crate) fn record_scrub_results(&self) -> Result<()> {
+        let archive = &self.archive;
+        let mut state = archive.lock_state();
+        let unrecorded = subtract_heights(&std::mem::take(&mut state.unrecorded), &state.damaged);
+        let sets = [state.damaged.clone(), state.recorded_damage.clone()];
+        drop(state);
+        self.record_coverage(&unrecorded)?;
+        for (generation, _) in archive.generations.iter() {
+            let [damaged, recorded] = sets
+                .each_ref()
+                .map(|it| archive.clip_heights(it, generation));
+            if damaged != recorded {
+                let name = archive.get_damage_name(generation.start);
+                self.write_record(&name, &Vec::from_iter(damaged.iter()))?;
+                let mut state = archive.lock_state();
+                state.recorded_damage.remove(generation.clone());
+                state.recorded_damage.extend(damaged);
+            }
+        }
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! Small signed objects. Each stays true, so a store that returns an outdated one only hides blocks.
+//! Small signed objects. A store that returns an outdated one causes no wrong answer to a client.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::{PublicKey, Signature, SignedMessage, hash_parts, verify_signature};

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use morrow_client::ChainVerifier;
 use morrow_storage::{ArchiveReader, BlockReader};
-use morrow_types::{BlockChunk, Handover, HeaderVerifier, Height};
+use morrow_types::{BlockChunk, Handover, HeaderVerifier, Height, LogVerifier};
+use rangemap::RangeSet;
 
-use crate::archive::intersect_ranges;
+use crate::archive::{intersect_ranges, subtract_heights};
 use crate::builder::ObjectBuilder;
 use crate::catalog::ARCHIVE_SUFFIX;
 use crate::error::{Result, StoreError};
@@ -21,19 +22,19 @@ const MAX_RANGE_COUNT: usize = 256;
 const MAX_LOADED_OBJECT_BYTES: u64 = 1 << 30;
 
 impl Archive {
-    /// Returns the heights that the archive lacks and that `blocks` will not supply: the damaged ones,
-    /// and then the pruned ones, the highest first.
+    /// Returns the heights that both the archive and `blocks` lack: the damaged ones, and then the absent
+    /// ones, the highest first. The latest blocks are left to the disk, which always fetches them.
     pub fn list_gaps(&self, blocks: &BlockReader) -> Result<Vec<Range<u64>>> {
-        let mut damaged = self.get_damaged_heights();
         let first_height = blocks.get_first_height().0;
-        (blocks
-            .list_held()
-            .iter()
-            .map(|it| it.start().0.max(first_height)..it.end().0 + 1))
-        .filter(|it| !it.is_empty())
-        .for_each(|it| damaged.remove(it));
-        let pruned = self.options.first_height.min(first_height)..first_height;
-        let absent = Vec::from_iter(self.get_covered_heights()?.gaps(&pruned));
+        let held = (blocks.list_held().into_iter())
+            .map(|it| it.start().0.max(first_height)..it.end().0 + 1);
+        let held = RangeSet::from_iter(held.filter(|it| !it.is_empty()));
+        let parameters = self.network.parameters;
+        let recent_count = parameters.transfer_lifetime_ms / parameters.block_interval_ms;
+        let end_height = first_height.max(blocks.get_height().minus(recent_count).0);
+        let heights = self.options.first_height.min(end_height)..end_height;
+        let absent = Vec::from_iter((&self.get_covered_heights()? | &held).gaps(&heights));
+        let damaged = subtract_heights(&self.get_damaged_heights(), &held);
         Ok(damaged
             .into_iter()
             .chain(absent.into_iter().rev())
@@ -68,7 +69,10 @@ impl Publisher {
         let mut chain = ChainVerifier::new(network, verifier, first_height);
         chain.require_lane_indexes();
         let publish = |builder: Option<ObjectBuilder>| match builder {
-            Some(builder) => self.publish_object(&builder.encode_object(&network, handovers)?),
+            Some(builder) => {
+                let handovers = self.collect_handovers(&builder, handovers)?;
+                self.publish_object(&builder.encode_object(&network, &handovers)?)
+            }
             None => Ok(()),
         };
         let (mut builder, mut block) = (None, Vec::new());
@@ -102,66 +106,77 @@ impl Publisher {
     }
 
     /// Restores `heights` as far as the store's own objects allow: after the loss of a record or an
-    /// index, or after an operator has copied another node's objects.
+    /// index, or after an operator has copied another node's objects. An object that fails does not
+    /// keep the others from being restored.
     pub fn restore_from_store(
         &self,
         heights: &Range<u64>,
-        verifier: &Arc<dyn HeaderVerifier>,
+        verifier: &Arc<LogVerifier>,
         handovers: &[Arc<Handover>],
     ) -> Result<()> {
-        let archive = &self.archive;
+        let (archive, mut result) = (&self.archive, Ok(()));
         for (generation, _) in archive.generations.overlapping(heights) {
             let heights = intersect_ranges(generation, heights);
-            let names = archive
-                .store
-                .list_directory(&archive.get_generation_directory(heights.start))?;
+            let generation_directory = archive.get_generation_directory(heights.start);
+            let names = archive.store.list_directory(&generation_directory)?;
             for start in names.keys().filter_map(|name| name.parse::<u64>().ok()) {
-                let heights = intersect_ranges(
-                    &(start..start.saturating_add(archive.options.directory_heights)),
-                    &heights,
-                );
-                if !heights.is_empty() {
-                    self.restore_directory(&heights, verifier, handovers)?;
+                let end = start.saturating_add(archive.options.directory_heights);
+                let heights = intersect_ranges(&(start..end), &heights);
+                if heights.is_empty() {
+                    continue;
+                }
+                let directory = archive.get_directory(heights.start);
+                let objects = archive.store.list_directory(&directory)?;
+                result = result.and(self.restore_cataloged_objects(&heights));
+                for (name, size) in objects {
+                    let claimed =
+                        parse_object_name(&name).map(|it| intersect_ranges(&it, &heights));
+                    if let Some(claimed) = claimed.filter(|it| !it.is_empty())
+                        && size <= MAX_LOADED_OBJECT_BYTES
+                    {
+                        let object = (format!("{directory}/{name}"), size);
+                        result =
+                            result.and(self.restore_object(object, &claimed, verifier, handovers));
+                    }
                 }
             }
         }
-        Ok(())
+        result
     }
 
-    fn restore_directory(
+    /// Takes back the objects at `heights`, which are in one directory, that need no new index.
+    fn restore_cataloged_objects(&self, heights: &Range<u64>) -> Result<()> {
+        let archive = &self.archive;
+        let present = archive.list_present_heights(heights.start)?;
+        self.record_coverage(&subtract_heights(&present, &archive.get_covered_heights()?))?;
+        let damaged = archive.clip_heights(&(&present & &archive.get_damaged_heights()), heights);
+        damaged.iter().try_for_each(|it| archive.verify_heights(it))
+    }
+
+    /// Publishes again the incomplete part of `heights`, which the object `name` of `size` bytes claims.
+    fn restore_object(
         &self,
+        (name, size): (String, u64),
         heights: &Range<u64>,
-        verifier: &Arc<dyn HeaderVerifier>,
+        verifier: &Arc<LogVerifier>,
         handovers: &[Arc<Handover>],
     ) -> Result<()> {
-        let (archive, directory) = (&self.archive, self.archive.get_directory(heights.start));
-        let mut cataloged = archive.list_present_heights(heights.start)?;
-        (archive.get_covered_heights()?.into_iter()).for_each(|it| cataloged.remove(it));
-        cataloged
-            .into_iter()
-            .try_for_each(|it| self.record_coverage(it))?;
-        for (name, size) in archive.store.list_directory(&directory)? {
-            let claimed = parse_object_name(&name).filter(|_| size <= MAX_LOADED_OBJECT_BYTES);
-            let claimed = claimed
-                .map(|it| intersect_ranges(&it, heights))
-                .filter(|it| !it.is_empty());
-            for gap in archive.list_incomplete_heights(&claimed.unwrap_or_default())? {
-                let (name, mut bytes) = (format!("{directory}/{name}"), Vec::new());
-                for offset in (0..size).step_by(MAX_READ_BYTES as usize) {
-                    bytes.extend_from_slice(
-                        &archive
-                            .store
-                            .read_range(&name, offset..offset + MAX_READ_BYTES)?,
-                    );
-                }
-                if let Ok(mut reader) = ArchiveReader::new(Cursor::new(bytes), &archive.network)
-                    && reader.seek_to_height(Height(gap.start)).is_ok()
-                {
-                    let chunks = std::iter::from_fn(|| reader.read_chunk().ok()?);
-                    match self.import_blocks(gap, chunks, verifier.clone(), handovers) {
-                        Err(StoreError::Chain(_)) => {}
-                        result => result?,
-                    }
+        let archive = &self.archive;
+        for gap in archive.list_incomplete_heights(heights)? {
+            let mut bytes = Vec::new();
+            for offset in (0..size).step_by(MAX_READ_BYTES as usize) {
+                let range = offset..offset + MAX_READ_BYTES;
+                bytes.extend_from_slice(&archive.store.read_range(&name, range)?);
+            }
+            if let Ok(mut reader) = ArchiveReader::new(Cursor::new(bytes), &archive.network)
+                && reader.seek_to_height(Height(gap.start)).is_ok()
+            {
+                // This only adds their group keys. Without a needed one, the import fails.
+                reader.verify_handovers(&archive.network, verifier).ok();
+                let chunks = std::iter::from_fn(|| reader.read_chunk().ok()?);
+                match self.import_blocks(gap, chunks, verifier.clone(), handovers) {
+                    Err(StoreError::Chain(_)) => {}
+                    result => result?,
                 }
             }
         }

@@ -1,21 +1,23 @@
-//! Uploads the stored blocks, and lets retention prune them.
+//! Uploads the stored blocks.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use morrow_storage::BlockReader;
-use morrow_types::{Height, LogPosition};
+use morrow_types::Height;
 use rangemap::RangeSet;
 
+use crate::Publisher;
 use crate::builder::{EncodedObject, ObjectBuilder};
-use crate::error::{Result, ignore_damage};
-use crate::{Archive, Publisher};
+use crate::error::Result;
 
 /// Uploads the blocks of one data directory, the lowest first.
 pub struct Uploader {
     publisher: Arc<Publisher>,
     blocks: BlockReader,
     builder: Option<ObjectBuilder>,
+    /// Whether `builder` takes no further block, and only awaits a handover.
+    is_complete: bool,
     /// The objects whose upload may be in progress.
     pending: Vec<Weak<EncodedObject>>,
 }
@@ -27,6 +29,7 @@ impl Uploader {
             publisher,
             blocks,
             builder: None,
+            is_complete: false,
             pending: Vec::new(),
         }
     }
@@ -36,24 +39,26 @@ impl Uploader {
         let Some(object) = self.encode_object(is_final)? else {
             return Ok(false);
         };
-        self.publisher.publish_object(&object)?;
-        self.blocks
-            .set_archived_heights(self.publisher.archive.get_intact_heights()?);
+        self.publisher.upload_object(&object, &self.blocks)?;
         Ok(true)
     }
 
-    /// Compresses the new blocks, and returns an object if it is complete or `is_final` is set. It sends no
-    /// request. If the object is dropped before it is published, its blocks are compressed again.
+    /// Compresses the new blocks, and returns an object if it is complete or `is_final` is set. It sends a
+    /// request only for a handover that the disk lacks. If the object is dropped before it is published,
+    /// its blocks are compressed again.
     pub fn encode_object(&mut self, is_final: bool) -> Result<Option<Arc<EncodedObject>>> {
-        let is_complete = self.add_new_blocks(is_final)? || is_final;
+        self.is_complete = self.is_complete || self.add_new_blocks(is_final)? || is_final;
+        let handovers = match self.builder.as_ref().filter(|_| self.is_complete) {
+            Some(builder) => {
+                (self.publisher).collect_handovers(builder, &self.blocks.read_handovers()?)?
+            }
+            None => Vec::new(),
+        };
+        let is_complete = std::mem::take(&mut self.is_complete);
         let Some(builder) = self.builder.take_if(|_| is_complete) else {
             return Ok(None);
         };
-        let (network, handovers) = (
-            &self.publisher.archive.network,
-            self.blocks.read_handovers()?,
-        );
-        let object = Arc::new(builder.encode_object(network, &handovers)?);
+        let object = Arc::new(builder.encode_object(&self.publisher.archive.network, &handovers)?);
         self.pending.retain(|it| it.strong_count() > 0);
         self.pending.push(Arc::downgrade(&object));
         Ok(Some(object))
@@ -101,28 +106,5 @@ impl Uploader {
             }
         }
         Ok(heights.end <= last_height)
-    }
-}
-
-impl Archive {
-    /// Reads the coverage, and lets the retention of `blocks` prune what is intact. It fails if the
-    /// highest block that both have differs, and so any below it may.
-    pub fn update_archived_heights(&self, blocks: &BlockReader) -> Result<()> {
-        self.load_coverage()?;
-        let end_height = self.get_covered_heights()?.last().map_or(0, |it| it.end);
-        let height = blocks.find_held_height(Height(end_height).minus(1));
-        if self.get_covered_heights()?.contains(&height.0)
-            && let Some(stored) = blocks.read_header(height)?
-            && let Some(object) = ignore_damage(self.find_object(height.0))?
-            && object.entry.last_digest != stored.header.compute_digest()
-            && let Some(Some(chunk)) =
-                ignore_damage(self.read_chunk(LogPosition::from_height(height)))?
-            && chunk.certified.header != stored.header
-        {
-            blocks.set_archived_heights([]);
-            return Err(self.report_fork(height.0));
-        }
-        blocks.set_archived_heights(self.get_intact_heights()?);
-        Ok(())
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! The caller decides which members are in service, because a driver can measure more than the core.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
 use morrow_types::{
-    Inventory, MemberId, RangeList, RetainedHistory, ValidatorIndex, ValidatorSet, get_fault_count,
+    Inventory, MemberId, RangeList, RetainedHistory, ValidatorIndex, ValidatorSet,
+    find_common_heights, get_fault_count,
 };
 use rangemap::RangeSet;
 
@@ -58,36 +59,31 @@ fn contains_ranges(list: &RangeList, ranges: &[Range<u64>]) -> bool {
     ranges.iter().all(|range| list.contains_range(range))
 }
 
-/// A hostile peer's ranges can be empty or overlap.
 fn to_range_set(ranges: &[Range<u64>]) -> RangeSet<u64> {
-    RangeSet::from_iter(ranges.iter().filter(|range| !range.is_empty()).cloned())
+    ranges.iter().cloned().collect()
 }
 
 /// Returns the heights that the sender indexes of at least `min_count` of `inventories` cover.
 fn find_indexed_heights(inventories: &[&Inventory], min_count: usize) -> RangeSet<u64> {
-    let mut count_changes = BTreeMap::from([(u64::MAX, 0)]);
-    for inventory in inventories {
-        for range in to_range_set(inventory.indexed.as_slice()) {
-            *count_changes.entry(range.start).or_default() += 1;
-            *count_changes.entry(range.end).or_default() -= 1;
-        }
-    }
-    let (mut heights, mut start, mut count) = (RangeSet::new(), 1, 0);
-    for (end, change) in count_changes {
-        if count >= min_count as isize && start < end {
-            heights.insert(start..end);
-        }
-        (start, count) = (end.max(1), count + change);
-    }
-    heights
+    find_common_heights(inventories.iter().map(|it| &it.indexed), min_count)
 }
 
-/// Counts the object stores of the `peers` that have each of `heights` on their disk or in their archive.
-fn count_stores(peers: &[&Inventory], heights: &[Range<u64>]) -> usize {
+/// Counts the object stores of the `peers` that have or will upload each block of `history`.
+///
+/// Only an archive fetches from another archive, so they count only for heights that this validator's
+/// archive takes. A peer is known to upload only the stored blocks above its archived ones.
+fn count_stores(peers: &[&Inventory], history: &RetainedHistory) -> usize {
+    let heights = &history.blocks;
+    let is_fetchable = |first_height| heights.iter().all(|it| it.start >= first_height);
+    if !history.archive_first_height.is_some_and(is_fetchable) {
+        return 0;
+    }
     let get_store_id = |peer: &&Inventory| {
         let archive = peer.archive.as_ref()?;
-        let held =
-            &to_range_set(peer.blocks.as_slice()) | &to_range_set(archive.heights.as_slice());
+        let archived = archive.heights.to_range_set();
+        let mut held = peer.blocks.to_range_set();
+        held.remove(0..archived.last()?.end);
+        held.extend(archived);
         (heights.iter().all(|it| held.gaps(it).next().is_none())).then_some(archive.store_id)
     };
     BTreeSet::from_iter(peers.iter().filter_map(get_store_id)).len()
@@ -206,14 +202,14 @@ impl Status {
     /// It needs none for archived heights, because the archive answers for them.
     pub fn lacks_sender_index(&self) -> bool {
         self.get_inventory(self.index).is_some_and(|own| {
-            let mut indexed = to_range_set(own.indexed.as_slice());
+            let mut indexed = own.indexed.to_range_set();
             let first_known_height = match indexed.first() {
                 None => return false,
                 Some(lowest) if own.indexed.is_full() => lowest.start.max(2) - 1,
                 Some(_) => 1,
             };
             if let Some(archive) = &own.archive {
-                indexed.extend(to_range_set(archive.heights.as_slice()));
+                indexed.extend(archive.heights.to_range_set());
             }
             (indexed.gaps(&(first_known_height..u64::MAX)))
                 .any(|gap| self.find_fetchable_index(&gap).is_some())
@@ -278,7 +274,7 @@ impl Status {
                 inventories.iter().partition(|peer| holds_data(peer, kind));
             let holder_count = holders.len()
                 + match kind {
-                    DataKind::Blocks => count_stores(&others, &history.blocks),
+                    DataKind::Blocks => count_stores(&others, history),
                     _ => 0,
                 };
             (holder_count < required_count).then_some(CopyShortage {

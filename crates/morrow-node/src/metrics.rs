@@ -49,7 +49,7 @@ define_metrics! {
     job_seconds: HistogramVec = create_histograms("morrow_job_seconds", "Run time of a job.", "priority");
     job_wait_seconds: HistogramVec = create_histograms("morrow_job_wait_seconds", "Time that a job waited for a thread.", "priority");
     sync_seconds: HistogramVec = create_histograms("morrow_sync_seconds", "Time of one group commit.", "log");
-    archive_failing: IntGauge = create_gauge("morrow_archive_failing", "1 if the latest upload or poll of the archive has failed.");
+    archive_failing: IntGauge = create_gauge("morrow_archive_failing", "1 if the latest upload, poll or verification of the archive has failed.");
     archive_pending_blocks: IntGauge = create_gauge("morrow_archive_pending_blocks", "Stored blocks that the archive lacks, and that retention therefore keeps.");
     archive_missing_blocks: IntGauge = create_gauge("morrow_archive_missing_blocks", "Blocks that the archive must get from other nodes.");
     archive_damaged_blocks: IntGauge = create_gauge("morrow_archive_damaged_blocks", "Archived blocks whose objects are missing or altered.");

@@ -117,7 +117,14 @@ async fn open_resources(
     let listeners = retry_while_unavailable(async || Listeners::bind(&setup.config)).await?;
     let archive = retry_while_unavailable(async || {
         let (setup, config) = (setup.clone(), setup.config.archive.clone());
-        let open = move |it| OpenArchive::open(&it, &setup.genesis, setup.config.sealing.as_ref());
+        let open = move |it| {
+            OpenArchive::open_for_node(
+                &it,
+                &setup.genesis,
+                setup.config.sealing.as_ref(),
+                &setup.config.data_directory,
+            )
+        };
         spawn_blocking(|| config.map(open).transpose()).await?
     })
     .await?;

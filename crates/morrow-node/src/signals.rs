@@ -22,6 +22,7 @@ const MISSING_INDEX: &str = "this validator is still fetching the sender index o
 const MISSING_HANDOVER: &str = "this validator is still fetching the handover of an earlier epoch";
 const LOST_REPORTS: &str = "no block is missing, but this validator may have lost batches, and waits until their leases have ended";
 const GENERATION_ENDED: &str = "voting has ended until `morrow recover` installs a new generation, because this validator is prepared for one or its log lists a recovery of an earlier release";
+const UPLOAD_BACKLOG: &str = "a wipe could lose data: this validator's archive is failing, or lacks old blocks of its disk; for a stop that keeps the disk, use /safez?operation=restart";
 const THREAD_STALL: &str = "the consensus thread is unresponsive";
 
 /// Returns the first reason whose condition holds.
@@ -213,6 +214,10 @@ impl Snapshot {
     /// Safe to wipe means safe to stop, and that enough peers in service hold `history`.
     pub fn get_unsafe_wipe_reason(&self, history: &RetainedHistory) -> Option<String> {
         self.get_unsafe_reason().or_else(|| {
+            // Peers prune by age, and so would not keep these blocks until their upload.
+            if history.has_upload_backlog {
+                return Some(UPLOAD_BACKLOG.to_owned());
+            }
             let is_in_service = |member| self.is_in_service(member);
             let shortage = self.status.find_copy_shortage(history, is_in_service)?;
             Some(format!(

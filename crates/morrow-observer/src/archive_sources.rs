@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use morrow_client::{Connector, VerifiedBlock};
-use morrow_node::{BlockSources, ChunkStream};
+use morrow_node::{ALL_EPOCHS, BlockSources, ChunkStream};
 use morrow_types::{BlockChunk, Height};
+use rangemap::RangeSet;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
@@ -22,7 +23,7 @@ struct ArchiveSources {
 }
 
 impl Observer {
-    /// Starts the thread that repairs the archive, if the observer uploads to one.
+    /// Starts the thread that scrubs the archive, and repairs it if the observer uploads to it.
     pub fn repair_archive(self: &Arc<Self>) -> Result<()> {
         let sources = ArchiveSources {
             observer: self.clone(),
@@ -48,6 +49,9 @@ impl ArchiveSources {
                 .and_then(Result::ok)
                 .map_or(0, |it| it.first_height),
         ));
+        let find_next = async { timeout(STATUS_TIMEOUT, source.find_next_height(first)).await };
+        let next = self.runtime.block_on(find_next).ok().flatten();
+        let first = first.max(next.unwrap_or(first));
         let _guard = self.runtime.enter();
         let mut follower = (first <= last).then(|| {
             self.observer
@@ -78,5 +82,10 @@ impl BlockSources for ArchiveSources {
             Box::new(blocks.map(to_chunk)) as ChunkStream
         };
         (self.observer.get_sources().into_iter().map(open_stream)).collect()
+    }
+
+    /// A source claims no epochs, so any may arrive.
+    fn list_claimed_epochs(&self) -> RangeSet<u64> {
+        [ALL_EPOCHS].into()
     }
 }

@@ -11,10 +11,11 @@ impl Observer {
     /// Stores again each block of a damaged segment that is missing and still verifies.
     pub async fn salvage_blocks(&self) -> Result<()> {
         let replica = &self.replica;
-        if replica.damaged_segments.is_empty() {
+        let names = replica.blocks.list_unsalvaged_segments()?;
+        if names.is_empty() {
             return Ok(());
         }
-        let found = replica.blocks.salvage_segments(&replica.damaged_segments)?;
+        let found = replica.blocks.salvage_segments(&names)?;
         let gaps: Vec<_> = found
             .list_held()
             .into_iter()
@@ -28,6 +29,7 @@ impl Observer {
             }
         }
         replica.sink.flush().await;
+        replica.blocks.finish_salvage(&names)?;
         tracing::warn!(
             block_count,
             "salvaged the intact blocks of the damaged segments"

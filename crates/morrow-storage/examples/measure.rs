@@ -258,7 +258,10 @@ fn measure_age(path: &Path) {
     let last_archived = Arc::get_mut(&mut chain.blocks[0]).unwrap();
     last_archived.certified.header.height = Height(TEN_YEARS_OF_BLOCKS);
     let reader = opened.reader.clone();
-    reader.set_archived_heights(std::iter::once(1..TEN_YEARS_OF_BLOCKS + 1));
+    reader.set_archived_heights(morrow_storage::ArchivedHeights {
+        intact: std::iter::once(1..TEN_YEARS_OF_BLOCKS + 1).collect(),
+        ..Default::default()
+    });
     (reader.write_timestamps(TEN_YEARS_OF_BLOCKS, &[START_MS])).unwrap();
     let (mut indexer, mut blocks) = (SenderIndexer::new(&reader), Samples::default());
     for _ in 0..1_000 {

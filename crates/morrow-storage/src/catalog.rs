@@ -1,10 +1,11 @@
 //! The in-memory record of which blocks are stored.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_types::{ClockState, Network};
+use morrow_types::{ClockState, Handover, Network};
 use rangemap::RangeInclusiveSet;
 
 use crate::index::IndexEntry;
@@ -25,8 +26,13 @@ pub(crate) struct Catalog {
     pub held: RangeInclusiveSet<u64>,
     /// The heights that are kept even below `first_height`, because they hold unexpired early ids.
     pub pinned: RangeInclusiveSet<u64>,
-    /// The heights of which the archive has a verified copy.
+    /// See [`crate::ArchivedHeights::intact`].
     pub archived: RangeInclusiveSet<u64>,
+    /// See [`crate::ArchivedHeights::verified`].
+    pub verified: RangeInclusiveSet<u64>,
+    pub is_archive_failing: bool,
+    /// The lost heights for which retention no longer waits. See [`crate::LostBlockTimer`].
+    pub released: RangeInclusiveSet<u64>,
     /// The heights found damaged in this run and not yet replaced.
     pub damaged: RangeInclusiveSet<u64>,
     /// The heights found damaged since the last [`crate::BlockReader::take_damaged_heights`].
@@ -48,12 +54,20 @@ pub(crate) struct Catalog {
     /// Whether an index file has lost some of `entries`.
     pub is_index_outdated: bool,
     pub was_damaged_at_start: bool,
+    /// Whether the start has found no current vote log, as in a copy of the directory.
+    pub lacked_votes_at_start: bool,
     /// The latest epoch after the first.
     pub epoch_network: Option<Network>,
     /// By the height of each stored handover, the block interval after it.
     pub block_intervals_ms: BTreeMap<u64, u64>,
+    /// By epoch, the handovers that the data log has restored or appended.
+    pub handovers: BTreeMap<u64, Arc<Handover>>,
     /// See [`morrow_types::Inventory::evidence_digest`].
     pub evidence_digest: Option<Digest>,
+}
+
+pub(crate) fn to_range(heights: &RangeInclusive<u64>) -> Range<u64> {
+    *heights.start()..heights.end().saturating_add(1)
 }
 
 impl Catalog {
@@ -64,6 +78,9 @@ impl Catalog {
             held: RangeInclusiveSet::new(),
             pinned: RangeInclusiveSet::new(),
             archived: RangeInclusiveSet::new(),
+            verified: RangeInclusiveSet::new(),
+            is_archive_failing: false,
+            released: RangeInclusiveSet::new(),
             damaged: RangeInclusiveSet::new(),
             unreported_damage: RangeInclusiveSet::new(),
             previously_held: RangeInclusiveSet::new(),
@@ -75,8 +92,10 @@ impl Catalog {
             is_manifest_outdated: false,
             is_index_outdated: false,
             was_damaged_at_start: false,
+            lacked_votes_at_start: false,
             epoch_network: None,
             block_intervals_ms: BTreeMap::new(),
+            handovers: BTreeMap::new(),
             evidence_digest: None,
         }
     }
@@ -105,6 +124,7 @@ impl Catalog {
         }
         self.previously_held.remove(height..=height);
         self.dropped.remove(height..=height);
+        self.released.remove(height..=height);
         self.held.insert(height..=height);
         self.height = self.height.max(height);
         self.entries.insert(height, entry);
@@ -140,6 +160,27 @@ impl Catalog {
         self.pinned = clock.early_ranges.iter_heights(0).collect();
     }
 
+    /// Returns the heights whose blocks were stored and are not readable now. Unread frames can hold
+    /// any absent height.
+    pub fn list_lost_heights(&self) -> RangeInclusiveSet<u64> {
+        let mut heights = &self.previously_held | &self.dropped;
+        if !self.unread_frames.is_empty() && self.first_height <= self.height {
+            heights.extend(self.held.gaps(&(self.first_height..=self.height)));
+        }
+        heights
+    }
+
+    /// Returns the heights that retention keeps until they are uploaded and indexed.
+    pub fn list_protected_heights(&self) -> RangeInclusiveSet<u64> {
+        let mut heights = self.list_lost_heights();
+        (self.released.iter()).for_each(|it| heights.remove(it.clone()));
+        &heights | &self.held
+    }
+
+    pub fn is_archived(&self, heights: RangeInclusive<u64>) -> bool {
+        !self.is_archive_failing && self.archived.gaps(&heights).next().is_none()
+    }
+
     pub fn is_retained(&self, height: u64) -> bool {
         height >= self.first_height || self.pinned.contains(&height)
     }
@@ -151,6 +192,7 @@ impl Catalog {
             self.held.remove(heights.clone());
             self.previously_held.remove(heights.clone());
             self.dropped.remove(heights.clone());
+            self.released.remove(heights.clone());
             self.damaged.remove(heights);
         }
         (self.segment_heights).retain(|_, height| *height >= self.first_height);

@@ -382,6 +382,7 @@ pub(crate) fn follow_epoch(store: &Store, record: &EpochRecord) {
         handover.to_network(&store.network),
         handover.certified.header.height,
     );
+    (catalog.handovers).insert(handover.get_epoch(), handover.clone());
     (catalog.block_intervals_ms).insert(height.0, network.parameters.block_interval_ms);
     if Some(handover.get_epoch()) > epoch {
         catalog.epoch_network = Some(network);

@@ -1,18 +1,13 @@
 //! Summaries of which heights are stored and indexed.
 
-use std::ops::{Range, RangeInclusive};
-
 use morrow_crypto::Digest;
 use morrow_types::{ArchiveInventory, Height, Inventory, RangeList, RetainedHistory};
 use rangemap::RangeInclusiveSet;
 
 use crate::BlockReader;
+use crate::catalog::to_range;
 use crate::error::Result;
-use crate::retention::find_first_retained;
-
-fn to_range(heights: &RangeInclusive<u64>) -> Range<u64> {
-    *heights.start()..heights.end().saturating_add(1)
-}
+use crate::retention::{find_first_retained, find_last_older_block};
 
 impl BlockReader {
     /// Returns the highest height up to `max_height` whose block is not missing, pruned or known to
@@ -37,9 +32,11 @@ impl BlockReader {
         let mut heights = catalog.held.clone();
         heights.insert(catalog.height + 1..=u64::MAX);
         let evidence_digest = catalog.evidence_digest;
+        let archived = (catalog.archived.iter()).filter(|_| !catalog.is_archive_failing);
+        let archived = RangeList::from_ascending(archived.map(to_range));
         let archive = self.store.options.archive.map(|it| ArchiveInventory {
             store_id: it.store_id,
-            heights: RangeList::from_ascending(catalog.archived.iter().map(to_range)),
+            heights: archived,
             first_retained_height: Height(catalog.first_height),
         });
         drop(catalog);
@@ -59,16 +56,22 @@ impl BlockReader {
     /// validator prunes at other moments. Their sender index still counts, even before it is written.
     /// Blocks that await their upload count too.
     pub fn read_retained_history(&self) -> Result<RetainedHistory> {
-        let (store, Height(height)) = (&self.store, self.get_height());
+        let store = &self.store;
         let mut blocks = store.get_catalog().held.clone();
         let mut indexed = RangeInclusiveSet::from_iter(store.senders.list_run_heights());
         if store.options.has_sender_indexer {
             indexed.extend(blocks.iter().cloned());
         }
-        if let Some(loaded) = store.read_block(height, |entry| store.load_head(height, entry))?
-            && let Some(expired_height) = find_first_retained(store, &loaded.head.lane_indexes)?
-        {
-            blocks.remove(0..=store.keep_unarchived_blocks(expired_height + 1) - 1);
+        let first_unarchived = (store.options.archive)
+            .and_then(|_| Some(self.list_unarchived_heights().first()?.start))
+            .unwrap_or(u64::MAX);
+        let mut has_upload_backlog = store.get_catalog().is_archive_failing;
+        if let Some(lane_indexes) = store.read_tip_lane_indexes()? {
+            if let Some(expired_height) = find_first_retained(store, &lane_indexes)? {
+                blocks.remove(0..=expired_height.min(first_unarchived - 1));
+            }
+            has_upload_backlog |=
+                find_last_older_block(store, &lane_indexes, 0)? >= Some(first_unarchived);
         }
         for heights in blocks.iter() {
             indexed.remove(heights.clone());
@@ -77,6 +80,8 @@ impl BlockReader {
             retention_ms: store.options.retention_ms,
             blocks: blocks.iter().map(to_range).collect(),
             indexed: indexed.iter().map(to_range).collect(),
+            archive_first_height: store.options.archive.map(|it| it.first_height),
+            has_upload_backlog,
         })
     }
 }

@@ -24,6 +24,7 @@ mod inventory;
 mod layout;
 mod log_file;
 mod lookup;
+mod lost_blocks;
 mod manifest;
 #[cfg(feature = "simulation")]
 mod memory;
@@ -51,6 +52,7 @@ pub use archive::{
     ARCHIVE_FORMAT_VERSION, ArchiveError, ArchiveFrame, ArchiveReader, ArchiveWriter, FrameBuilder,
     compress_columns, decompress_columns, export_archive,
 };
+pub use archived_heights::ArchivedHeights;
 pub use data_log::DataLog;
 pub use directory::STORAGE_FORMAT_VERSION;
 pub use directory_id::DirectoryIds;
@@ -59,6 +61,7 @@ pub use error::StorageError;
 pub use evidence_copies::{EvidenceCopyLog, read_evidence_copies};
 pub use file_disk::{FileDisk, create_directory};
 pub use lookup::{Lookup, Resolution};
+pub use lost_blocks::{LOST_BLOCK_TIMEOUT, LostBlockTimer};
 #[cfg(feature = "simulation")]
 pub use memory::{DiskFault, MemoryDisk};
 pub use open::{

@@ -20,6 +20,7 @@ use crate::recovery::{
 };
 use crate::reserve::{RESERVED_INODE_COUNT, release_reserve};
 use crate::retention::{Pruner, find_first_retained};
+use crate::salvage::mark_unsalvaged_segments;
 use crate::sender_index::{index_lowest_blocks, truncate_runs};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
@@ -135,6 +136,12 @@ fn open_directory(
         ..replay.report.clone()
     };
     store.get_catalog_mut().was_damaged_at_start = report.has_damage();
+    let floor = log.iter().rfind(|it| matches!(it, LogRecord::VoteFloor(_)));
+    store.get_catalog_mut().lacked_votes_at_start =
+        !matches!(floor, Some(LogRecord::VoteFloor(Some(_))));
+    if options.has_salvage {
+        mark_unsalvaged_segments(&directory, &report.damaged_segments)?;
+    }
     let (window, lane_indexes) = match &checkpoint {
         Some(checkpoint) => (
             restore_window(&store, checkpoint)?,
@@ -208,7 +215,7 @@ fn free_space(
     let Some(mut first_height) = find_first_retained(&store, &lane_indexes)? else {
         return Ok(false);
     };
-    first_height = store.keep_unarchived_blocks(first_height);
+    first_height = store.keep_unverified_blocks(first_height);
     let (previous_height, retained_height) = (store.get_catalog().first_height, first_height);
     if options.has_sender_indexer {
         first_height = index_lowest_blocks(&store, directory, first_height)?;

@@ -40,7 +40,9 @@ pub struct Options {
     pub cache_bytes: usize,
     /// Whether the driver runs a [`crate::SenderIndexer`]. Retention then prunes only indexed blocks.
     pub has_sender_indexer: bool,
-    /// With an archive, retention prunes only after [`crate::BlockReader::set_archived_heights`].
+    /// Whether the driver salvages damaged segments. See [`crate::BlockReader::list_unsalvaged_segments`].
+    pub has_salvage: bool,
+    /// With an archive, retention prunes only [`crate::ArchivedHeights::verified`].
     pub archive: Option<ArchiveLink>,
     /// The entries of the sender index that are kept in memory before they are written as a run.
     pub sender_run_entries: usize,
@@ -55,6 +57,9 @@ pub struct ArchiveLink {
     pub store_id: Digest,
     /// No lower block needs an upload.
     pub first_height: u64,
+    /// The archive has just verified its copy of each stored block below this height, so that a start
+    /// on a full volume may prune them.
+    pub verified_end_height: u64,
 }
 
 impl Default for Options {
@@ -71,6 +76,7 @@ impl Default for Options {
             vote_log_bytes: 2 << 20,
             cache_bytes: 16 << 20,
             has_sender_indexer: false,
+            has_salvage: false,
             archive: None,
             sender_run_entries: 1 << 18,
             sender_run_blocks: 256,

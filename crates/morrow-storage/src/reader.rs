@@ -84,6 +84,13 @@ impl BlockReader {
         self.store.get_catalog().was_damaged_at_start
     }
 
+    /// Returns whether the directory may be a faulty copy: [`crate::open`] has found both damage and
+    /// no current vote log.
+    pub fn is_damaged_copy(&self) -> bool {
+        let catalog = self.store.get_catalog();
+        catalog.was_damaged_at_start && catalog.lacked_votes_at_start
+    }
+
     /// Returns the volume's size and how it compares with the thresholds.
     pub fn check_space(&self) -> Result<(SpaceLevel, DiskSpace)> {
         self.store.check_space()

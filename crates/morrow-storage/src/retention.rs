@@ -27,7 +27,7 @@ pub(crate) fn find_first_retained(store: &Store, lane_indexes: &[u64]) -> Result
     })
 }
 
-fn find_last_older_block(
+pub(crate) fn find_last_older_block(
     store: &Store,
     lane_indexes: &[u64],
     retention_ms: u64,
@@ -61,7 +61,8 @@ fn find_last_older_block(
 /// Like [`find_first_retained`], but keeps the blocks that the sender index has yet to read. Only that
 /// index can show that a key never paid in pruned blocks.
 ///
-/// It also keeps the blocks that await their upload, and prunes archived gaps below the duplicate window.
+/// It also keeps the blocks whose upload is not verified. An empty disk skips the archived blocks below
+/// the duplicate window.
 pub(crate) fn find_pruning_height(store: &Store, lane_indexes: &[u64]) -> Result<Option<u64>> {
     let mut height = find_first_retained(store, lane_indexes)?;
     if let gap_end @ Some(_) = store.find_archived_gap_end()
@@ -69,7 +70,7 @@ pub(crate) fn find_pruning_height(store: &Store, lane_indexes: &[u64]) -> Result
     {
         height = height.max(gap_end);
     }
-    match height.map(|it| store.keep_unarchived_blocks(it)) {
+    match height.map(|it| store.keep_unverified_blocks(it)) {
         Some(height) if store.options.has_sender_indexer => Ok(Some(
             height.min(store.find_first_unindexed()?.unwrap_or(height)),
         )),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use morrow_types::Height;
 
 use crate::BlockReader;
+use crate::directory::Directory;
 use crate::error::Result;
 use crate::frame::FrameKind;
 use crate::index::IndexEntry;
@@ -14,7 +15,34 @@ use crate::log_file::search_frames;
 use crate::manifest::parse_segment_name;
 use crate::store::Store;
 
+/// An empty file with this suffix after a segment's name shows that its salvage is due.
+const MARKER_SUFFIX: &str = ".unsalvaged";
+
+/// Only the start that finds a segment's damage reports it, and that run can end before the salvage.
+pub(crate) fn mark_unsalvaged_segments(directory: &Directory, names: &[String]) -> Result<()> {
+    for name in names {
+        directory
+            .create_file(&format!("{name}{MARKER_SUFFIX}"))?
+            .sync()?;
+        directory.sync()?;
+    }
+    Ok(())
+}
+
 impl BlockReader {
+    /// Returns the names of the segments in which any start has found damage, until [`Self::finish_salvage`].
+    pub fn list_unsalvaged_segments(&self) -> Result<Vec<String>> {
+        let names = self.store.directory.list_files()?;
+        let names = names.iter().filter_map(|it| it.strip_suffix(MARKER_SUFFIX));
+        Ok(names.map(str::to_owned).collect())
+    }
+
+    /// Records that the intact blocks of the segments `names` are synced.
+    pub fn finish_salvage(&self, names: &[String]) -> Result<()> {
+        let directory = &self.store.directory;
+        (names.iter()).try_for_each(|it| directory.remove_file(&format!("{it}{MARKER_SUFFIX}")))
+    }
+
     /// Returns a reader of everything that looks like a block in the segments `names`. A client can
     /// have placed such bytes in a memo, so the caller must verify each block as it would a peer's.
     pub fn salvage_segments(&self, names: &[String]) -> Result<Self> {

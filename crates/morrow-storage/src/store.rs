@@ -50,12 +50,17 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn new(directory: Directory, network: Network, options: Options) -> Self {
+        let mut catalog = Catalog::new();
+        let verified = options
+            .archive
+            .and_then(|it| it.verified_end_height.checked_sub(1));
+        catalog.verified.extend(verified.map(|last| 0..=last));
         Self {
             directory,
             network,
             options,
             verifier: None,
-            catalog: RwLock::new(Catalog::new()),
+            catalog: RwLock::new(catalog),
             heads: Cache::new(options.cache_bytes / 2),
             groups: Cache::new(options.cache_bytes / 2),
             files: Cache::new(MAX_OPEN_FILES),
@@ -98,6 +103,13 @@ impl Store {
             }
             result => result.map(Some),
         }
+    }
+
+    /// Returns the lane indexes of the highest block, or `None` if no block is stored.
+    pub fn read_tip_lane_indexes(&self) -> Result<Option<Vec<u64>>> {
+        let height = self.get_catalog().height;
+        let loaded = self.read_block(height, |entry| self.load_head(height, entry))?;
+        Ok(loaded.map(|it| it.head.lane_indexes.clone()))
     }
 
     /// Returns the result of reading the entry at `height`, and the catalog's `replacement_count`

@@ -1,10 +1,12 @@
 //! What a validator's disk holds, as it tells its peers.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
+use rangemap::RangeSet;
 
 use crate::Height;
 
@@ -37,10 +39,35 @@ impl RangeList {
         self.0.len() == MAX_RANGE_COUNT
     }
 
+    /// Merges the ranges. A hostile peer's can be empty or overlap.
+    pub fn to_range_set(&self) -> RangeSet<u64> {
+        self.0.iter().filter(|it| !it.is_empty()).cloned().collect()
+    }
+
     /// Returns the ranges, highest first.
     pub fn as_slice(&self) -> &[Range<u64>] {
         &self.0
     }
+}
+
+/// Returns the heights that at least `min_count` of `lists` have.
+pub fn find_common_heights<'a>(
+    lists: impl IntoIterator<Item = &'a RangeList>,
+    min_count: usize,
+) -> RangeSet<u64> {
+    let mut count_changes = BTreeMap::from([(u64::MAX, 0)]);
+    for range in lists.into_iter().flat_map(RangeList::to_range_set) {
+        *count_changes.entry(range.start).or_default() += 1;
+        *count_changes.entry(range.end).or_default() -= 1;
+    }
+    let (mut heights, mut start, mut count) = (RangeSet::new(), 1, 0);
+    for (end, change) in count_changes {
+        if count >= min_count as isize && start < end {
+            heights.insert(start..end);
+        }
+        (start, count) = (end.max(1), count + change);
+    }
+    heights
 }
 
 impl BorshDeserialize for RangeList {
@@ -72,12 +99,21 @@ pub struct Inventory {
     pub archive: Option<ArchiveInventory>,
 }
 
+impl Inventory {
+    /// Returns the heights of `blocks` and of the archive.
+    pub fn list_stored_heights(&self) -> RangeList {
+        let mut heights = self.blocks.to_range_set();
+        heights.extend(self.archive.iter().flat_map(|it| it.heights.to_range_set()));
+        RangeList::from_ascending(heights.into_iter())
+    }
+}
+
 /// What a validator has uploaded to an object store.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveInventory {
     /// Equal for the archives in one bucket, which can be lost together.
     pub store_id: Digest,
-    /// The heights that were read back, and are not known to be damaged.
+    /// The heights that the store lists, and that are not known to be damaged. Empty while it fails.
     pub heights: RangeList,
     /// The validator's disk takes no lower block, even within the retention period.
     pub first_retained_height: Height,
@@ -92,4 +128,8 @@ pub struct RetainedHistory {
     pub blocks: Vec<Range<u64>>,
     /// The other heights that the sender index covers.
     pub indexed: Vec<Range<u64>>,
+    /// The lowest height that its archive takes, also from the archives of peers. `None` without an archive.
+    pub archive_first_height: Option<u64>,
+    /// Whether its archive fails, or lacks a stored block that is older than the duplicate window.
+    pub has_upload_backlog: bool,
 }

@@ -108,7 +108,7 @@ fn failed_read_counts_as_damage_only_if_it_repeats() {
             0..if is_permanent { u64::MAX } else { 1 },
         );
         assert!(node.archive.read_chunk(start).is_err());
-        node.publisher.scrub_suspects().unwrap();
+        node.archive.scrub_suspects().unwrap();
         assert_eq!(
             node.archive.get_damaged_heights().contains(&1),
             is_permanent

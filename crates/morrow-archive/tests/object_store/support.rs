@@ -2,16 +2,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_archive::{
-    Archive, ArchiveOptions, MemoryStore, Publisher, ScrubCursor, StoreError, Uploader,
+    Archive, ArchiveOptions, BlockSources, ChunkStream, MemoryStore, Publisher, RepairEvent,
+    RepairOptions, Repairer, StoreError, Uploader,
 };
 use morrow_crypto::{Bls, PublicKey, Signature, SigningKey, deal_keys, hash_parts};
 use morrow_storage::{ArchiveLink, BlockReader, ListingQuery, Lookup, MemoryDisk, Opened, Options};
 use morrow_types::{
-    BlockChunk, DataRecord, Genesis, HeaderVerifier, Height, LogPosition, Parameters, Receipt,
+    BlockChunk, DataRecord, Genesis, Height, LogPosition, LogVerifier, Parameters, Receipt,
     Transfer, TransferFields, TransferId,
 };
+use rangemap::RangeSet;
 
 use crate::chain::{Chain, LIFETIME_MS, VALIDATOR, write_records};
 
@@ -31,7 +34,7 @@ pub fn create_genesis() -> Genesis {
     Genesis::deal::<Bls>(4, 3, parameters, [1; 32]).0
 }
 
-pub fn create_verifier() -> Arc<dyn HeaderVerifier> {
+pub fn create_verifier() -> Arc<LogVerifier> {
     Arc::new(create_genesis().create_verifier().unwrap())
 }
 
@@ -121,10 +124,25 @@ pub fn list_receipts(archive: &Archive, sender: PublicKey) -> (Vec<Receipt>, Log
     (receipts, query.range.start)
 }
 
+/// One peer, which has the blocks of the chain if there is one, and claims every handover.
+pub struct Peer<'a>(pub Option<&'a Chain>);
+
+impl BlockSources for Peer<'_> {
+    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>> {
+        let streams = self.0.iter().map(|it| iter_chunks(it, heights.clone()));
+        streams.map(|it| Box::new(it) as ChunkStream).collect()
+    }
+
+    fn list_claimed_epochs(&self) -> RangeSet<u64> {
+        std::iter::once(1..u64::MAX).collect()
+    }
+}
+
 pub struct Node {
     pub store: Arc<MemoryStore>,
     pub archive: Arc<Archive>,
     pub publisher: Arc<Publisher>,
+    pub disk: MemoryDisk,
     pub storage: Opened,
     uploader: Uploader,
     unpruned: Opened,
@@ -134,23 +152,27 @@ pub struct Node {
 impl Node {
     pub fn new(store: Arc<MemoryStore>, key_seed: u8) -> Self {
         let network = create_genesis().to_network();
-        let open = |options| {
-            morrow_storage::open(MemoryDisk::new(), &network, VALIDATOR, options).unwrap()
-        };
-        let storage = open(Options {
-            retention_ms: Some(1),
-            manifest_interval_blocks: 1,
-            archive: Some(ArchiveLink::default()),
-            ..Options::default()
-        });
+        let open =
+            |disk, options| morrow_storage::open(disk, &network, VALIDATOR, options).unwrap();
+        let disk = MemoryDisk::new();
+        let storage = open(
+            disk.clone(),
+            Options {
+                retention_ms: Some(1),
+                manifest_interval_blocks: 1,
+                archive: Some(ArchiveLink::default()),
+                ..Options::default()
+            },
+        );
         let (archive, publisher) = open_archive(&store, key_seed, SMALL_LAYOUT);
         Self {
             uploader: Uploader::new(publisher.clone(), storage.reader.clone()),
             store,
             archive,
             publisher,
+            disk,
             storage,
-            unpruned: open(Options::default()),
+            unpruned: open(MemoryDisk::new(), Options::default()),
             transfers: Vec::new(),
         }
     }
@@ -185,28 +207,52 @@ impl Node {
         self.archive.update_archived_heights(&self.storage.reader)?;
         while self.uploader.upload_object(is_final)? {}
         while self.publisher.update_summary()? {}
-        Ok(())
+        self.verify_expired_blocks()
+    }
+
+    pub fn verify_expired_blocks(&self) -> Result<(), StoreError> {
+        let blocks = &self.storage.reader;
+        let end_height = blocks.find_expiry_height()?;
+        (self
+            .archive
+            .verify_stored_blocks(blocks, end_height, usize::MAX))
+        .map(drop)
+    }
+
+    /// Each of its steps scrubs one directory and one object.
+    pub fn create_repairer(&self) -> Repairer {
+        let options = RepairOptions {
+            scrub_interval: Duration::ZERO,
+            max_retry_delay: Duration::ZERO,
+            seed: 0,
+        };
+        let (publisher, blocks) = (Some(self.publisher.clone()), self.storage.reader.clone());
+        Repairer::new(
+            self.archive.clone(),
+            publisher,
+            blocks,
+            create_verifier(),
+            options,
+        )
+    }
+
+    /// Runs enough steps of the repairer to scrub everything, and returns their errors.
+    pub fn run_repairer(&self, chain: Option<&Chain>) -> Vec<StoreError> {
+        let (mut repairer, mut errors) = (self.create_repairer(), Vec::new());
+        for _ in 0..self.storage.reader.get_height().0 / 4 {
+            repairer.run_step(&Peer(chain), &|| Duration::ZERO, &mut |event| {
+                if let RepairEvent::Failure(error) = event {
+                    errors.push(error);
+                }
+            });
+        }
+        errors
     }
 
     /// Scrubs everything, and repairs it from the store itself, and then from a peer with `chain`.
     pub fn repair_archive(&mut self, chain: Option<&Chain>) {
-        let (mut cursor, verifier, blocks) =
-            (ScrubCursor::new(0), create_verifier(), &self.storage.reader);
-        for _ in 0..blocks.get_height().0 / 4 {
-            self.publisher.scrub_object(&mut cursor).unwrap();
-        }
-        for gap in self.archive.list_gaps(blocks).unwrap() {
-            self.publisher
-                .restore_from_store(&gap, &verifier, &[])
-                .unwrap();
-        }
-        for gap in self.archive.list_gaps(blocks).unwrap() {
-            let chunks = chain.iter().flat_map(|it| iter_chunks(it, gap.clone()));
-            (self
-                .publisher
-                .import_blocks(gap.clone(), chunks, verifier.clone(), &[]))
-            .unwrap();
-        }
+        let errors = self.run_repairer(chain);
+        assert!(errors.is_empty(), "{errors:?}");
         self.upload_blocks(true).unwrap();
     }
 
@@ -283,4 +329,38 @@ impl Node {
             .filter(is_incomplete)
             .count()
     }
+}
+
+/// Returns the name of the object with `suffix` that has `height`.
+pub fn find_object_name(store: &MemoryStore, height: u64, suffix: &str) -> String {
+    let has_height = |name: &&String| {
+        let heights = name
+            .rsplit('/')
+            .next()
+            .and_then(|it| it.strip_suffix(suffix)?.split_once('-'));
+        heights.is_some_and(|(first, last)| {
+            (first.parse().unwrap()..=last.parse().unwrap()).contains(&height)
+        })
+    };
+    store.edit_objects(|objects| objects.keys().find(has_height).unwrap().clone())
+}
+
+pub fn remove_object(store: &MemoryStore, height: u64, suffix: &str) {
+    let name = find_object_name(store, height, suffix);
+    store.edit_objects(|objects| objects.remove(&name));
+}
+
+/// Alters the archive object that has `height`, and keeps its size.
+pub fn flip_bit(store: &MemoryStore, height: u64) {
+    let name = find_object_name(store, height, ".archive");
+    store.edit_objects(|objects| {
+        let mut bytes = objects[&name].to_vec();
+        bytes[objects[&name].len() / 2] ^= 1;
+        objects.insert(name.clone(), bytes.into());
+    });
+}
+
+pub fn can_read_block(archive: &Archive, height: u64) -> bool {
+    let chunk = archive.read_chunk(LogPosition::from_height(Height(height)));
+    chunk.is_ok_and(|it| it.is_some())
 }

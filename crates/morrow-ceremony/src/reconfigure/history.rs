@@ -6,47 +6,190 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use morrow_types::{Change, MemberId, RangeList, get_default_quorum, get_fault_count};
+use morrow_api::proto::{GetStatusResponse, Member};
+use morrow_types::{
+    Change, MemberId, RangeList, find_common_heights, get_default_quorum, get_fault_count,
+};
+use rangemap::RangeSet;
 
 use super::network::RunningNetwork;
 
-/// Fails if a member in `removed` may store older blocks than every member of `change` that answers,
-/// or if too few of those hold the sender index.
+const ALL_HEIGHTS: Range<u64> = 1..u64::MAX;
+
+/// What the current members claim to hold. `None` is unknown.
+struct Claims {
+    /// The heights of their blocks.
+    stored: BTreeMap<MemberId, Option<RangeList>>,
+    /// The heights of their blocks and their sender indexes.
+    indexed: BTreeMap<MemberId, Option<RangeList>>,
+    /// The `first_height` of each member that has answered itself.
+    first_heights: BTreeMap<MemberId, u64>,
+}
+
+impl Claims {
+    fn fetch(network: &RunningNetwork, current: &Change) -> Result<Self> {
+        let answers = network.call_validators(async |connector| {
+            Ok((connector.get_member(), connector.get_status().await?))
+        })?;
+        let mut claims = Self::from_statuses(current, &answers);
+        // A relayed claim can be seconds old, so it does not stand in for a listed member that is down.
+        let member_count = claims.indexed.len();
+        if network.connectors.len() < member_count
+            && claims.indexed.values().flatten().count() < get_default_quorum(member_count)
+        {
+            claims.add_relayed_claims(network);
+        }
+        Ok(claims)
+    }
+
+    /// Each of `answers` has the member that the node list names for its address, if it names one.
+    fn from_statuses(current: &Change, answers: &[(Option<MemberId>, GetStatusResponse)]) -> Self {
+        let find_status = |id: MemberId| {
+            let mut answers = answers.iter().filter(|(listed, status)| {
+                listed.is_none_or(|it| it == id) && status.validator_index == u32::from(id.0)
+            });
+            answers.next().map(|(_, status)| status)
+        };
+        let collect_claims = |decode: fn(&GetStatusResponse) -> Option<RangeList>| {
+            let get_claim = |id| decode(find_status(id).filter(|it| it.durable_height > 0)?);
+            current
+                .iter_member_ids()
+                .map(|id| (id, get_claim(id)))
+                .collect()
+        };
+        let get_first_height = |id| {
+            let status = find_status(id)?;
+            Some((
+                id,
+                if status.durable_height > 0 {
+                    status.first_height.max(1)
+                } else {
+                    u64::MAX
+                },
+            ))
+        };
+        Self {
+            stored: collect_claims(|status| match status.stored_heights.is_empty() {
+                // Earlier releases report only where their blocks begin.
+                true => Some(RangeList::from_ascending(std::iter::once(
+                    status.first_height..u64::MAX,
+                ))),
+                false => borsh::from_slice(&status.stored_heights).ok(),
+            }),
+            indexed: collect_claims(|status| borsh::from_slice(&status.indexed_heights).ok()),
+            first_heights: current
+                .iter_member_ids()
+                .filter_map(get_first_height)
+                .collect(),
+        }
+    }
+
+    /// Fills in each unknown claim that all answering validators have received from its member, as a
+    /// short node list needs. One correct validator in the list therefore prevents a false entry.
+    fn add_relayed_claims(&mut self, network: &RunningNetwork) {
+        let answers = network
+            .call_validators(async |connector| Ok(connector.get_membership().await?.members));
+        // Observers do not answer this call. The claims then stay unknown.
+        let answers = answers.unwrap_or_default();
+        let list_relayed = |id: &MemberId, select: fn(&Member) -> &[u8]| {
+            let decode = |members: &Vec<Member>| {
+                let member = members.iter().find(|it| it.id == u32::from(id.0))?;
+                borsh::from_slice::<RangeList>(select(member)).ok()
+            };
+            Option::<Vec<_>>::from_iter(answers.iter().map(decode)).filter(|it| !it.is_empty())
+        };
+        for (id, claim) in self.indexed.iter_mut().filter(|(_, it)| it.is_none()) {
+            let relayed = list_relayed(id, |it| &it.indexed_heights);
+            *claim = relayed
+                .filter(|it| it.is_sorted_by(RangeList::eq))
+                .and_then(|mut it| it.pop());
+        }
+        // Each validator hears of a pruning at another moment, so the common heights count.
+        for (id, claim) in self.stored.iter_mut().filter(|(_, it)| it.is_none()) {
+            let heights = list_relayed(id, |it| &it.stored_heights)
+                .map(|it| find_common_heights(&it, it.len()));
+            *claim = heights.map(|it| RangeList::from_ascending(it.into_iter()));
+        }
+    }
+
+    /// Returns the number of staying members whose blocks are known, and the heights that f + 1 of them
+    /// claim, so that one claim is true.
+    fn find_kept_heights(&self, next_members: &[MemberId]) -> (usize, RangeSet<u64>) {
+        let claims = Vec::from_iter(
+            next_members
+                .iter()
+                .filter_map(|id| self.stored.get(id)?.as_ref()),
+        );
+        let min_count = get_fault_count(self.stored.len()) + 1;
+        (claims.len(), find_common_heights(claims, min_count))
+    }
+
+    /// Returns the heights that the member `id` may store, which are all if it has not answered.
+    fn find_possible_heights(&self, id: MemberId) -> RangeSet<u64> {
+        let Some(&first_height) = self.first_heights.get(&id) else {
+            return [ALL_HEIGHTS].into();
+        };
+        let mut heights = find_common_heights(self.stored.get(&id).into_iter().flatten(), 1);
+        // The list omits a failing archive, and the lowest of too many ranges.
+        let unlisted = first_height..heights.first().map_or(u64::MAX, |it| it.start);
+        heights.extend(Some(unlisted).filter(|it| !it.is_empty()));
+        heights
+    }
+
+    fn check_blocks(&self, next_members: &[MemberId], removed: &[MemberId]) -> Result<()> {
+        let (answer_count, kept) = self.find_kept_heights(next_members);
+        let fault_count = get_fault_count(self.stored.len());
+        for id in removed {
+            let heights = self.find_possible_heights(*id);
+            let mut lost = heights.iter().flat_map(|it| kept.gaps(it));
+            let first_height = heights.first().map(|it| it.start);
+            let Some(Range { start, end }) =
+                lost.find(|it| Some(it.start) != first_height || is_retained(it.clone()))
+            else {
+                continue;
+            };
+            ensure!(
+                answer_count > fault_count,
+                "{answer_count} of {} required staying members have reported their blocks. Use --nodes or --directory \
+                 with a list of all members, remove fewer members at once, or pass --allow-history-loss",
+                fault_count + 1
+            );
+            let (last, advice) = (
+                end - 1,
+                "Have it export an archive of them, or accept their loss, and then pass --allow-history-loss",
+            );
+            ensure!(
+                self.first_heights.contains_key(id),
+                "member {id} does not answer, and may be the only one that stores heights {start} to {last}. {advice}"
+            );
+            bail!(
+                "only a removed member stores heights {start} to {last}, apart from at most {fault_count} whose claims \
+                 may be false. It is member {id}. {advice}"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_sender_index(&self, next_members: &[MemberId]) -> Result<()> {
+        // The blocks of a removed member do not replace the index after the change.
+        let (_, kept) = self.find_kept_heights(next_members);
+        let first_height = kept.get(&(u64::MAX - 1)).map_or(u64::MAX, |it| it.start);
+        check_index_holders(&self.indexed, first_height, next_members)
+    }
+}
+
+/// Fails if a member in `removed` may store a block that at most f members of `change` claim, or if too
+/// few of those hold the sender index.
 pub(super) fn check_history(
     network: &RunningNetwork,
     current: &Change,
     change: &Change,
     removed: &[MemberId],
 ) -> Result<()> {
-    let statuses = network.call_validators(async |connector| connector.get_status().await)?;
-    let find_first_height = |members: &[MemberId]| {
-        let is_listed = |index| members.iter().any(|id| u32::from(id.0) == index);
-        let listed =
-            (statuses.iter()).filter(|it| it.durable_height > 0 && is_listed(it.validator_index));
-        listed.map(|status| status.first_height).min()
-    };
     let next_members = Vec::from_iter(change.iter_member_ids());
-    let end = find_first_height(&next_members).unwrap_or(1);
-    if let Some(start) = find_first_height(removed)
-        && is_retained(start..end)
-    {
-        bail!(
-            "only a removed member stores heights {start} to {}. Have it export an archive of them, \
-             or accept their loss, and then pass --allow-history-loss",
-            end - 1
-        );
-    }
-    let is_silent =
-        |id: &&MemberId| (statuses.iter()).all(|status| status.validator_index != u32::from(id.0));
-    if let Some(id) = removed.iter().find(is_silent)
-        && end > 1
-    {
-        bail!(
-            "member {id} does not answer, and may be the only one that stores heights below {end}. \
-             Have it export an archive of them, or accept their loss, and then pass --allow-history-loss"
-        );
-    }
-    check_sender_index(network, current, change)
+    let claims = Claims::fetch(network, current)?;
+    claims.check_blocks(&next_members, removed)?;
+    claims.check_sender_index(&next_members)
 }
 
 /// Fails if `change` may leave too few holders of the sender index of pruned blocks.
@@ -55,61 +198,12 @@ pub(super) fn check_sender_index(
     current: &Change,
     change: &Change,
 ) -> Result<()> {
-    let statuses = network.call_validators(async |connector| connector.get_status().await)?;
-    let (mut claims, mut first_height) = (BTreeMap::new(), u64::MAX);
-    for id in current.iter_member_ids() {
-        let mut own_statuses = statuses
-            .iter()
-            .filter(|it| it.validator_index == u32::from(id.0) && it.durable_height > 0);
-        let claim = own_statuses.find_map(|status| {
-            let indexed = borsh::from_slice(&status.indexed_heights).ok()?;
-            // The blocks of a removed member do not replace the index after the change.
-            if change.find_member(id).is_some() {
-                first_height = first_height.min(status.first_height);
-            }
-            Some(indexed)
-        });
-        claims.insert(id, claim);
-    }
-    // A relayed claim can be seconds old, so it does not stand in for a listed member that is down.
-    let is_list_short = network.connectors.len() < claims.len();
-    if is_list_short && claims.values().flatten().count() < get_default_quorum(claims.len()) {
-        add_relayed_claims(network, &mut claims);
-    }
-    check_index_holders(
-        &claims,
-        first_height,
-        &Vec::from_iter(change.iter_member_ids()),
-    )
-}
-
-/// Fills in each unknown claim that all answering validators have received from its member, as a
-/// short node list needs. One correct validator in the list therefore prevents a false entry.
-fn add_relayed_claims(
-    network: &RunningNetwork,
-    claims: &mut BTreeMap<MemberId, Option<RangeList>>,
-) {
-    let answers = network.call_validators(async |connector| {
-        let members = connector.get_membership().await?.members;
-        Ok(BTreeMap::from_iter(members.iter().filter_map(|member| {
-            let indexed: RangeList = borsh::from_slice(&member.indexed_heights).ok()?;
-            Some((member.id, indexed))
-        })))
-    });
-    // Observers do not answer this call. The claims then stay unknown.
-    let answers = answers.unwrap_or_default();
-    for (id, claim) in claims.iter_mut().filter(|(_, claim)| claim.is_none()) {
-        let mut relayed = answers.iter().map(|answer| answer.get(&id.0.into()));
-        let first = relayed.next().flatten();
-        *claim = first
-            .filter(|_| relayed.all(|other| other == first))
-            .cloned();
-    }
+    Claims::fetch(network, current)?.check_sender_index(&Vec::from_iter(change.iter_member_ids()))
 }
 
 /// Only f + 1 holders of the index of pruned blocks can confirm a listing, or supply a joiner.
 /// `claims` has the indexed heights of each current member, or `None` if they are unknown, and
-/// `first_height` is the lowest block that a next member stores.
+/// the next members store every block from `first_height` on.
 fn check_index_holders(
     claims: &BTreeMap<MemberId, Option<RangeList>>,
     first_height: u64,
@@ -160,7 +254,81 @@ fn is_retained(heights: Range<u64>) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use morrow_crypto::Bls;
+    use morrow_types::{Configuration, Genesis, Parameters, encode};
+
     use super::*;
+
+    /// Each answer has the listed member, the member that it claims to be, its `first_height`, and the gap
+    /// in its blocks. Member 4 of five is removed.
+    fn check_removal(answers: &[(u16, u32, u64, Range<u64>)]) -> Result<(), String> {
+        let (genesis, _) = Genesis::deal::<Bls>(5, 4, Parameters::default(), [1; 32]);
+        let answers = Vec::from_iter(answers.iter().map(|(listed, index, first_height, gap)| {
+            let ranges = RangeSet::from([gap.clone()]);
+            let stored =
+                RangeList::from_ascending(Vec::from_iter(ranges.gaps(&ALL_HEIGHTS)).into_iter());
+            let status = GetStatusResponse {
+                validator_index: *index,
+                durable_height: 2_000,
+                first_height: *first_height,
+                stored_heights: encode(&stored).into(),
+                ..Default::default()
+            };
+            (Some(MemberId(*listed)), status)
+        }));
+        let claims = Claims::from_statuses(&Configuration::from_genesis(&genesis).change, &answers);
+        (claims.check_blocks(&[0, 1, 2, 3].map(MemberId), &[MemberId(4)]))
+            .map_err(|it| it.to_string())
+    }
+
+    #[test]
+    fn removal_needs_more_than_f_staying_holders_of_each_block() {
+        let (whole, pruned) = (
+            |id: u16| (id, u32::from(id), 1, 0..1),
+            |id: u16| (id, u32::from(id), 900, 1..900),
+        );
+        assert_eq!(
+            check_removal(&[whole(0), whole(1), pruned(2), whole(4)]),
+            Ok(())
+        );
+        assert_eq!(
+            check_removal(&[pruned(0), pruned(1), (4, 4, 800, 1..800)]),
+            Ok(())
+        );
+        for (answers, expected) in [
+            (vec![whole(4)], "--nodes"),
+            (
+                vec![whole(0), pruned(1), pruned(2), whole(4)],
+                "heights 1 to 899",
+            ),
+            // An unread archive, and one with a gap.
+            (
+                vec![whole(0), (1, 1, 1, 1..900), whole(4)],
+                "heights 1 to 899",
+            ),
+            (
+                vec![whole(0), (1, 1, 1, 30..40), whole(4)],
+                "heights 30 to 39",
+            ),
+            // One node answers as another member.
+            (
+                vec![whole(0), (3, 1, 1, 0..1), pruned(1), whole(4)],
+                "heights 1 to 899",
+            ),
+            (
+                vec![pruned(0), pruned(1), (3, 4, 900, 1..900)],
+                "member 4 does not answer",
+            ),
+            // The removed member's archive is failing.
+            (
+                vec![pruned(0), pruned(1), (4, 4, 1, 1..900)],
+                "heights 1 to 899",
+            ),
+        ] {
+            let message = check_removal(&answers).unwrap_err();
+            assert!(message.contains(expected), "{answers:?}: {message}");
+        }
+    }
 
     /// Each member indexes every height except for its entry of `gaps`, or is down.
     fn is_change_accepted(

@@ -395,6 +395,7 @@ fn archives_in_one_bucket_count_as_one_copy() {
     let mut status = run_with_retention([None; 4], 10).get_status(0);
     let history = RetainedHistory {
         blocks: once(1..50).collect(),
+        archive_first_height: Some(1),
         ..RetainedHistory::default()
     };
     for (store_ids, archived, expected) in [
@@ -414,5 +415,41 @@ fn archives_in_one_bucket_count_as_one_copy() {
         }
         let shortage = status.find_copy_shortage(&history, |_| true);
         assert_eq!(shortage.map(|it| it.holder_count), expected);
+    }
+}
+
+#[test]
+fn archive_of_a_peer_counts_only_for_blocks_that_it_takes_and_that_can_be_fetched_from_it() {
+    let mut status = run_with_retention([Some(1); 4], 10).get_status(0);
+    for (archive_first_height, archived, is_safe) in [
+        (Some(1), Some(1..40), true),
+        // The peers' archives begin at height 20, or are failing.
+        (Some(1), Some(20..40), false),
+        (Some(1), None, false),
+        // This validator has no archive that would fetch height 1.
+        (None, Some(1..40), false),
+        (Some(2), Some(1..40), false),
+    ] {
+        for (peer, store_id) in status.peers.iter_mut().zip(0..) {
+            let inventory =
+                Arc::make_mut(&mut Arc::make_mut(peer.claim.as_mut().unwrap()).inventory);
+            inventory.blocks = RangeList::from_ascending(once(1..u64::MAX));
+            inventory.archive = Some(morrow_types::ArchiveInventory {
+                store_id: morrow_crypto::Digest([store_id; 32]),
+                heights: RangeList::from_ascending(archived.clone().into_iter()),
+                ..Default::default()
+            });
+        }
+        let history = RetainedHistory {
+            blocks: once(1..50).collect(),
+            archive_first_height,
+            ..RetainedHistory::default()
+        };
+        let shortage = status.find_copy_shortage(&history, |_| true);
+        assert_eq!(
+            shortage.is_none(),
+            is_safe,
+            "{archive_first_height:?}, {archived:?}"
+        );
     }
 }

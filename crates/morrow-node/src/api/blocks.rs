@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use morrow_api::{NEXT_HEIGHT_KEY, proto};
 use morrow_archive::{Archive, StoreError};
 use morrow_storage::{BlockReader, StorageError};
-use morrow_types::{BlockChunk, Height, LogPosition};
+use morrow_types::{BlockChunk, Height, LogPosition, RangeList};
 use prometheus::IntCounter;
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -215,9 +215,15 @@ impl BlockSource {
             reader.read_archive(read)?
         });
         (task.await.ok().flatten()).ok_or_else(|| {
-            Status::unavailable(format!(
-                "block {height} cannot be read from the archive now"
-            ))
+            let message = format!("block {height} cannot be read from the archive now");
+            let mut status = Status::unavailable(message);
+            // Damage may be permanent, so a node that copies the log must be able to pass it.
+            if (self.reader.archive.iter()).any(|it| it.get_damaged_heights().contains(&height.0))
+                && let Some(Height(next_height)) = self.reader.find_readable_height(height.plus(1))
+            {
+                (status.metadata_mut()).insert(NEXT_HEIGHT_KEY, next_height.into());
+            }
+            status
         })
     }
 
@@ -230,6 +236,11 @@ impl BlockSource {
     /// Returns the lowest height that the disk or the archive has.
     pub fn get_first_height(&self) -> Height {
         self.reader.get_first_served_height()
+    }
+
+    /// Returns the heights that the disk has, or that the archive has while it works.
+    pub fn list_stored_heights(&self) -> RangeList {
+        self.reader.blocks.get_inventory().list_stored_heights()
     }
 
     fn get_cache_entry(&self, key: ChunkKey) -> CacheEntry {

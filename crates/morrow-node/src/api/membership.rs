@@ -7,7 +7,8 @@ use morrow_api::proto::{self, membership_server::Membership};
 use morrow_core::Input;
 use morrow_crypto::{Bls, Digest, KeySet};
 use morrow_types::{
-    Configuration, Envelope, MemberId, Message, PROTOCOL_VERSIONS, Package, encode,
+    Configuration, Envelope, Inventory, MemberId, Message, PROTOCOL_VERSIONS, Package, RangeList,
+    encode,
 };
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tonic::{Request, Response, Result, Status};
@@ -147,15 +148,17 @@ impl Membership for MembershipService {
     ) -> Result<Response<proto::GetMembershipResponse>> {
         let snapshot = self.api.snapshot.get();
         let change = &snapshot.membership.configuration.change;
-        let encode_indexed_heights = |id: MemberId| {
+        let encode_heights = |id: MemberId, select: fn(&Inventory) -> RangeList| {
             let peer = snapshot.status.peers.get(id.as_usize())?;
             let claim = peer.claim.as_ref().filter(|_| peer.is_healthy)?;
-            Some(encode(&claim.inventory.indexed).into())
+            Some(encode(&select(&claim.inventory)).into())
         };
         let members = change.members.iter().map(|member| proto::Member {
             id: member.id.0.into(),
             name: member.name.clone(),
-            indexed_heights: encode_indexed_heights(member.id).unwrap_or_default(),
+            indexed_heights: encode_heights(member.id, |it| it.indexed.clone()).unwrap_or_default(),
+            stored_heights: encode_heights(member.id, Inventory::list_stored_heights)
+                .unwrap_or_default(),
         });
         let packages = snapshot
             .status

@@ -178,6 +178,7 @@ impl Validator for Service {
             first_height: self.0.blocks.get_first_height().0,
             indexed_heights: (status.get_inventory(status.index))
                 .map_or_else(Bytes::new, |own| encode(&own.indexed).into()),
+            stored_heights: encode(&self.0.blocks.list_stored_heights()).into(),
             mode: crate::metrics::get_variant_name(status.mode),
             backoff_ms: status.backoff_ms,
             upload_bytes_per_second: status.flow.upload_bytes_per_second as u64,

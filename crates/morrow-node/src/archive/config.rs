@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 use zeroize::Zeroizing;
 
-use super::remote::get_endpoint;
-
 /// The `[archive]` table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -95,11 +93,12 @@ impl ArchiveUrl {
             .filter(|_| self.0.scheme() == "file")
     }
 
-    /// A directory's parent stands for its bucket.
+    /// A directory's parent stands for its bucket. A bucket's endpoint is left out, because it has
+    /// many spellings, and one bucket must never count twice.
     pub(super) fn compute_store_id(&self) -> Digest {
         let location = match self.to_directory() {
             Some(directory) => (None, directory.parent().map(|it| it.display().to_string())),
-            None => (self.0.host_str(), get_endpoint()),
+            None => (self.0.host_str(), None),
         };
         hash_parts(&[&encode(&("morrow/v1/object-store", location))])
     }
@@ -134,5 +133,21 @@ impl TryFrom<String> for ArchiveUrl {
 impl fmt::Display for ArchiveUrl {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The id is that of release 0.5.0 without `AWS_ENDPOINT_URL`, so mixed releases agree on it.
+    #[test]
+    fn store_id_of_a_bucket_depends_only_on_its_name() {
+        let compute_id = |url: &str| url.parse::<ArchiveUrl>().unwrap().compute_store_id();
+        let location = (Some("history"), None::<String>);
+        let expected = hash_parts(&[&encode(&("morrow/v1/object-store", location))]);
+        assert_eq!(compute_id("s3://history/a"), expected);
+        assert_eq!(compute_id("s3://history/b/"), expected);
+        assert_ne!(compute_id("s3://other/a"), expected);
     }
 }

@@ -1,16 +1,20 @@
 //! The threads and the object store around `morrow-archive`. No vote or receipt waits for them.
 
 mod config;
+mod mount_guard;
 mod peer_server;
 mod peer_source;
 mod remote;
 mod repair;
 mod upload;
 
+use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use morrow_archive::{Archive, ArchiveOptions, Publisher, StoreError};
+pub use morrow_archive::{BlockSources, ChunkStream};
 use morrow_keys::SealingConfig;
 use morrow_storage::ArchiveLink;
 use morrow_types::{Genesis, Height};
@@ -20,8 +24,17 @@ pub use self::config::{ArchiveConfig, ArchiveUrl};
 pub use self::peer_server::HistoryServer;
 pub use self::peer_source::{HistoryInbox, PeerSources};
 pub use self::remote::RemoteStore;
-pub use self::repair::{BlockSources, ChunkStream};
 use crate::storage::Reader;
+
+/// The epochs that can have a handover.
+pub const ALL_EPOCHS: Range<u64> = 1..u64::MAX;
+
+fn count_heights(ranges: impl IntoIterator<Item = Range<u64>>) -> i64 {
+    ranges
+        .into_iter()
+        .map(|it| (it.end - it.start) as i64)
+        .sum()
+}
 
 /// A node's archive.
 #[derive(Clone)]
@@ -42,8 +55,27 @@ impl OpenArchive {
         genesis: &Genesis,
         sealing: Option<&SealingConfig>,
     ) -> Result<Self> {
-        let (signer, key) = config.load_key(sealing)?;
-        let store = Arc::new(RemoteStore::new(&config.url)?);
+        Self::from_store(RemoteStore::new(&config.url)?, config, genesis, sealing)
+    }
+
+    /// Like [`Self::open`], for the node that runs in `data_directory`.
+    pub(crate) fn open_for_node(
+        config: &ArchiveConfig,
+        genesis: &Genesis,
+        sealing: Option<&SealingConfig>,
+        data_directory: &Path,
+    ) -> Result<Self> {
+        let store = RemoteStore::new(&config.url)?.with_mount_guard(data_directory);
+        Self::from_store(store, config, genesis, sealing)
+    }
+
+    fn from_store(
+        store: RemoteStore,
+        config: &ArchiveConfig,
+        genesis: &Genesis,
+        sealing: Option<&SealingConfig>,
+    ) -> Result<Self> {
+        let ((signer, key), store) = (config.load_key(sealing)?, Arc::new(store));
         let first_height = config.first_height.map_or(1, u64::from);
         let options = ArchiveOptions {
             first_height,
@@ -59,6 +91,7 @@ impl OpenArchive {
             link: ArchiveLink {
                 store_id: config.url.compute_store_id(),
                 first_height,
+                verified_end_height: 0,
             },
         })
     }
@@ -89,6 +122,16 @@ impl Reader {
     pub fn find_archived_height(&self, height: Height) -> Option<Height> {
         let covered = self.archive.as_ref()?.get_covered_heights().ok()?;
         Some(Height(covered.overlapping(height.0..u64::MAX).next()?.start).max(height))
+    }
+
+    /// Returns the lowest height from `height` on whose block is stored, or is archived and not known
+    /// to be damaged.
+    pub fn find_readable_height(&self, height: Height) -> Option<Height> {
+        let archived =
+            (self.archive.iter()).flat_map(|it| it.get_intact_heights().unwrap_or_default());
+        let stored = (self.blocks.list_held().into_iter()).map(|it| it.start().0..it.end().0 + 1);
+        let ranges = archived.chain(stored).filter(|it| it.end > height.0);
+        ranges.map(|it| Height(it.start).max(height)).min()
     }
 
     /// Returns the lowest height that the disk or the archive has.

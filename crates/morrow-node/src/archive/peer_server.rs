@@ -51,12 +51,7 @@ impl HistoryServer {
 
 fn read_chunks(reader: &Reader, heights: Range<u64>, position: u32) -> Vec<BlockChunk> {
     let first = Height(heights.start);
-    let stored = (reader.blocks.list_held().into_iter()).find(|it| *it.end() >= first);
-    let candidates = [
-        stored.map(|it| first.max(*it.start())),
-        reader.find_archived_height(first),
-    ];
-    let mut next = match candidates.into_iter().flatten().min() {
+    let mut next = match reader.find_readable_height(first) {
         Some(height) if height == first => LogPosition { height, position },
         Some(height) => LogPosition::from_height(height),
         None => return Vec::new(),

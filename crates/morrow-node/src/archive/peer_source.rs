@@ -7,8 +7,9 @@ use std::time::Duration;
 use crossbeam_channel::Sender;
 use morrow_types::{BlockChunk, Envelope, MemberId, Message};
 use rand::seq::SliceRandom;
+use rangemap::RangeSet;
 
-use super::{BlockSources, ChunkStream};
+use super::{ALL_EPOCHS, BlockSources, ChunkStream};
 use crate::lock::Mutex;
 use crate::peer::{Destination, MeshHandle};
 use crate::snapshot::SnapshotCell;
@@ -61,8 +62,15 @@ impl BlockSources for PeerSources {
         peers.shuffle(&mut rand::rng());
         let open_stream = |peer| {
             let (mut height, end_height, mut position) = (heights.start, heights.end, 0);
+            let mut is_first = true;
             let request_next = move || {
                 let chunks = self.request_chunks(peer, height..end_height, position)?;
+                // The peer continues after a gap of its own, which the next attempt asks for.
+                if !std::mem::take(&mut is_first)
+                    && chunks.first()?.certified.header.height.0 != height
+                {
+                    return None;
+                }
                 let end = chunks.last()?.get_end();
                 (height, position) = (end.height.0, end.position);
                 Some(Arc::unwrap_or_clone(chunks))
@@ -70,5 +78,20 @@ impl BlockSources for PeerSources {
             Box::new(std::iter::from_fn(request_next).flatten()) as ChunkStream
         };
         peers.into_iter().map(open_stream).collect()
+    }
+
+    fn list_claimed_epochs(&self) -> RangeSet<u64> {
+        let status = &self.snapshot.get().status;
+        // Only a member that has heard from a quorum knows the claims.
+        if !status.is_network_height_known || status.get_inventory(status.index).is_none() {
+            return [ALL_EPOCHS].into();
+        }
+        let inventories = status
+            .members
+            .iter()
+            .filter_map(|it| status.get_inventory(*it));
+        inventories
+            .flat_map(|it| it.handovers.to_range_set())
+            .collect()
     }
 }

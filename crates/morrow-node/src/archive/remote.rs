@@ -17,6 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 use url::Url;
 
 use super::ArchiveUrl;
+use super::mount_guard::MountGuard;
 use crate::threads::ThreadClass;
 
 /// A read has at most 8 MiB.
@@ -33,10 +34,11 @@ pub struct RemoteStore {
     client: Box<dyn ObjectStore>,
     prefix: Path,
     directory: Option<PathBuf>,
+    mount_guard: Option<MountGuard>,
     runtime: &'static Runtime,
 }
 
-pub(super) fn get_endpoint() -> Option<String> {
+fn get_endpoint() -> Option<String> {
     let builder = AmazonS3Builder::from_env();
     [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
         .iter()
@@ -93,8 +95,15 @@ impl RemoteStore {
             client,
             prefix: Path::from_url_path(url.0.path())?,
             directory,
+            mount_guard: None,
             runtime: Box::leak(Box::new(runtime)),
         })
+    }
+
+    /// Remembers in `data_directory` that a `file` archive has had objects.
+    pub(super) fn with_mount_guard(mut self, data_directory: &std::path::Path) -> Self {
+        self.mount_guard = (self.directory.clone()).map(|it| MountGuard::new(it, data_directory));
+        self
     }
 
     fn get_path(&self, name: &str) -> Path {
@@ -142,6 +151,10 @@ impl morrow_archive::ObjectStore for RemoteStore {
     fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let timeout =
             READ_TIMEOUT + Duration::from_secs(bytes.len() as u64 / MIN_WRITE_BYTES_PER_SECOND);
+        if let Some(guard) = self.mount_guard.clone() {
+            let check = self.runtime.spawn_blocking(move || guard.check_directory());
+            self.run_request(READ_TIMEOUT, async { Ok(check.await) })???;
+        }
         (self.run_request(timeout, self.client.put(&self.get_path(name), bytes.into()))).map(drop)
     }
 

@@ -1,6 +1,8 @@
-//! One thread compresses new blocks, while another uploads the previous object.
+//! One thread compresses new blocks, another uploads the previous object, and a third verifies the
+//! objects whose blocks are due for pruning.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -9,7 +11,7 @@ use morrow_archive::{EncodedObject, StoreError, Uploader};
 use morrow_storage::{ArchiveLink, Disk, FileDisk, Options, SpaceLevel, StorageError, open_reader};
 use morrow_types::Network;
 
-use super::OpenArchive;
+use super::{ALL_EPOCHS, OpenArchive, count_heights};
 use crate::storage::Reader;
 use crate::threads::{Supervisor, ThreadClass};
 
@@ -18,102 +20,122 @@ const COVERAGE_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Under load, these have more than the segments that a start can delete.
 const START_OBJECT_COUNT: usize = 32;
+/// The objects that are verified between two polls, at most.
+const STEP_OBJECT_COUNT: usize = 32;
 const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 
+/// Logs when a thread's requests to the store begin to fail, and when they succeed again.
+#[derive(Default)]
+struct FailureLog {
+    warned_at: Option<Instant>,
+}
+
+impl FailureLog {
+    /// Returns whether `result` is a success, and otherwise first waits for [`RETRY_DELAY`].
+    fn record_result(&mut self, result: Result<(), StoreError>) -> bool {
+        let Err(error) = result else {
+            if self.warned_at.take().is_some() {
+                tracing::info!("the archive is available again");
+            }
+            return true;
+        };
+        if (self.warned_at).is_none_or(|it| it.elapsed() >= WARNING_INTERVAL) {
+            tracing::warn!(%error, "cannot use the archive; retention waits for it");
+            self.warned_at = Some(Instant::now());
+        }
+        std::thread::sleep(RETRY_DELAY);
+        false
+    }
+}
+
 impl OpenArchive {
-    /// Without a publisher, the thread only follows the coverage.
+    /// Without a publisher, the threads only follow and verify the archive.
     pub(crate) fn spawn_uploader(&self, supervisor: &Supervisor, reader: Reader) -> Result<()> {
-        let (archive, blocks) = (self.archive.clone(), reader.blocks.clone());
-        let (sender, objects) = crossbeam_channel::bounded(0);
-        if let Some(publisher) = &self.publisher {
-            let (uploader, reader, sender) = (
-                Uploader::new(publisher.clone(), blocks.clone()),
-                reader.clone(),
-                sender.clone(),
-            );
+        let is_encoder_failing = Arc::<AtomicBool>::default();
+        if let Some(publisher) = self.publisher.clone() {
+            // The repairer narrows this, once it knows what the other nodes have.
+            publisher.set_awaited_epochs([ALL_EPOCHS].into());
+            let (sender, objects) = crossbeam_channel::bounded(0);
+            let uploader = Uploader::new(publisher.clone(), reader.blocks.clone());
+            let (reader, blocks) = (reader.clone(), reader.blocks.clone());
+            let is_failing = is_encoder_failing.clone();
             supervisor.spawn("archive-encode", ThreadClass::Background, move || {
-                encode_objects(uploader, &reader, &sender)
+                encode_objects(uploader, &reader, &sender, &is_failing)
+            })?;
+            supervisor.spawn("archive-upload", ThreadClass::Background, move || {
+                let mut log = FailureLog::default();
+                loop {
+                    let object = objects.recv()?;
+                    while !log.record_result(publisher.upload_object(&object, &blocks)) {}
+                }
             })?;
         }
-        let (publisher, mut pending) = (self.publisher.clone(), None);
-        let (mut updated_at, first_attempt) = (None::<Instant>, self.first_attempt.clone());
-        let mut run_step = move || -> Result<(), StoreError> {
-            if updated_at.is_none_or(|it| it.elapsed() >= COVERAGE_INTERVAL) {
-                let result = archive.update_archived_heights(&blocks);
-                first_attempt.set(()).ok();
-                result?;
-                updated_at = Some(Instant::now());
-            }
-            pending = pending
-                .take()
-                .or_else(|| objects.recv_timeout(UPLOAD_INTERVAL).ok());
-            if let Some((publisher, object)) = publisher.as_ref().zip(pending.as_ref()) {
-                publisher.publish_object(object)?;
-                blocks.set_archived_heights(archive.get_intact_heights()?);
-                pending = None;
-            }
-            Ok(())
-        };
-        supervisor.spawn("archive-upload", ThreadClass::Background, move || {
-            // Without a sender, the wait for an object would return at once.
-            let _sender = sender;
-            let mut warned_at = None::<Instant>;
+        let (archive, first_attempt) = (self.archive.clone(), self.first_attempt.clone());
+        supervisor.spawn("archive-check", ThreadClass::Background, move || {
+            let (mut log, mut updated_at) = (FailureLog::default(), None::<Instant>);
             loop {
-                let result = run_step();
-                reader.metrics.archive_failing.set(result.is_err().into());
-                let unarchived = reader.blocks.list_unarchived_heights().into_iter();
-                (reader.metrics.archive_pending_blocks)
-                    .set(unarchived.map(|it| (it.end - it.start) as i64).sum());
-                match result {
-                    Ok(()) => {
-                        if warned_at.take().is_some() {
-                            tracing::info!("the archive is available again");
-                        }
-
-                        continue;
-                    }
-
-                    Err(error) if warned_at.is_none_or(|it| it.elapsed() >= WARNING_INTERVAL) => {
-                        tracing::warn!(%error, "cannot use the archive; retention waits for it");
-                        warned_at = Some(Instant::now());
-                    }
-                    Err(_) => {}
+                let mut result = Ok(());
+                if updated_at.is_none_or(|it| it.elapsed() >= COVERAGE_INTERVAL) {
+                    result = archive.update_archived_heights(&reader.blocks);
+                    updated_at = result.is_ok().then(Instant::now);
+                    first_attempt.set(()).ok();
                 }
-                std::thread::sleep(RETRY_DELAY);
+                if result.is_ok()
+                    && let Some(end_height) = reader.read(|it| it.find_expiry_height())
+                {
+                    result = (archive.verify_stored_blocks(
+                        &reader.blocks,
+                        end_height,
+                        STEP_OBJECT_COUNT,
+                    ))
+                    .map(drop);
+                }
+                let is_failing = archive.is_failing() || is_encoder_failing.load(Ordering::Relaxed);
+                reader.metrics.archive_failing.set(is_failing.into());
+                let unarchived = reader.blocks.list_unarchived_heights();
+                (reader.metrics.archive_pending_blocks).set(count_heights(unarchived));
+                if log.record_result(result) {
+                    std::thread::sleep(UPLOAD_INTERVAL);
+                }
             }
         })?;
         Ok(())
     }
 
     /// Returns the setting for the data directory on `disk`. If its volume is nearly full, this first
-    /// uploads the oldest blocks, because the start must prune before it can write.
+    /// uploads and verifies the oldest blocks, because the start must prune before it can write.
     pub(crate) fn prepare_directory(
         &self,
         disk: Arc<FileDisk>,
         network: &Network,
         options: Options,
     ) -> Result<ArchiveLink> {
-        let (mut link, space) = (self.link, disk.get_space()?);
+        let space = disk.get_space()?;
         if [options, Options::default()]
             .iter()
             .all(|it| it.get_space_level(space) != SpaceLevel::Exhausted)
         {
-            return Ok(link);
+            return Ok(self.link);
         }
         let blocks = open_reader(disk, network)?;
+        let verify =
+            || (self.archive).verify_stored_blocks(&blocks, blocks.get_height(), usize::MAX);
         let upload = || {
             self.archive.update_archived_heights(&blocks)?;
-            let mut uploader = (self.publisher.clone()).map(|it| Uploader::new(it, blocks.clone()));
-            (uploader.iter_mut()).try_for_each(|it| {
-                (0..START_OBJECT_COUNT).try_for_each(|_| it.upload_object(true).map(drop))
-            })
+            // This finds the lost objects, which the uploads then replace.
+            verify()?;
+            if let Some(publisher) = self.publisher.clone() {
+                let mut uploader = Uploader::new(publisher, blocks.clone());
+                (0..START_OBJECT_COUNT).try_for_each(|_| uploader.upload_object(true).map(drop))?;
+            }
+            verify()
         };
-        upload().context("the volume is full, and its oldest blocks cannot be uploaded")?;
-        let mut unarchived = blocks.list_unarchived_heights().into_iter();
-        let next = unarchived.find(|it| it.end > link.first_height);
-        link.first_height =
-            (link.first_height).max(next.map_or(blocks.get_height().0, |it| it.start));
-        Ok(link)
+        let height =
+            upload().context("the volume is full, and its oldest blocks cannot be uploaded")?;
+        Ok(ArchiveLink {
+            verified_end_height: height.0,
+            ..self.link
+        })
     }
 }
 
@@ -121,19 +143,26 @@ fn encode_objects(
     mut uploader: Uploader,
     reader: &Reader,
     objects: &Sender<Arc<EncodedObject>>,
+    is_failing: &AtomicBool,
 ) -> Result<()> {
     loop {
+        let mut has_failed = false;
         match uploader.encode_object(false) {
             Ok(Some(object)) => objects.send(object)?,
-            // The other thread reports these errors.
+            // Another thread reports these errors.
             Ok(None) | Err(StoreError::NotLoaded | StoreError::Forked(_)) => {
                 std::thread::sleep(UPLOAD_INTERVAL)
             }
+            Err(StoreError::MissingHandover(_)) => std::thread::sleep(RETRY_DELAY),
             Err(StoreError::Storage(StorageError::Damaged(height))) => reader.report_damage(height),
             Err(error) => {
-                tracing::error!(%error, "cannot read the stored blocks for the archive");
-                std::thread::sleep(COVERAGE_INTERVAL);
+                tracing::error!(%error, "cannot encode the stored blocks for the archive");
+                has_failed = true;
             }
+        }
+        is_failing.store(has_failed, Ordering::Relaxed);
+        if has_failed {
+            std::thread::sleep(COVERAGE_INTERVAL);
         }
     }
 }

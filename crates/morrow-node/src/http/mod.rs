@@ -110,7 +110,19 @@ async fn get_stop_safety(
             return (StatusCode::BAD_REQUEST, message.to_owned());
         }
     };
+    let reason = reason.or_else(|| find_damaged_copy_reason(&reporter));
     create_probe_response("safe to stop one validator", reason.as_deref())
+}
+
+/// After a move, the operator deletes the original directory once this check succeeds.
+fn find_damaged_copy_reason(reporter: &Reporter) -> Option<String> {
+    let status = &reporter.snapshot.get().status;
+    let count = status.pruned_block_count + status.unavailable_block_count;
+    (count > 0 && reporter.reader.blocks.is_damaged_copy()).then(|| {
+        format!(
+            "the data directory is a damaged copy, and lacks {count} blocks that no peer has; copy the original again, or restart the validator to accept their loss"
+        )
+    })
 }
 
 async fn find_unsafe_wipe_reason(reporter: &Reporter) -> Option<String> {

@@ -53,8 +53,6 @@ pub struct Replica {
     pub sink: BlockSink,
     /// Reads the synced blocks.
     pub blocks: BlockReader,
-    /// The names of the segments in which this start has found damage.
-    pub damaged_segments: Vec<String>,
     state: Arc<ReplicaState>,
     supervisor: Supervisor,
     archive: Option<OpenArchive>,
@@ -101,9 +99,12 @@ impl Replica {
         let archive = (settings
             .archive
             .as_ref()
-            .map(|it| OpenArchive::open(it, genesis, None)))
+            .map(|it| OpenArchive::open_for_node(it, genesis, None, directory)))
         .transpose()?;
-        let mut options = Options::for_node(settings.retention_ms);
+        let mut options = Options {
+            has_salvage: true,
+            ..Options::for_node(settings.retention_ms)
+        };
         if let Some(archive) = &archive {
             // The store's client blocks, which the caller's runtime does not permit.
             let prepare = || archive.prepare_directory(disk.clone(), &network, options);
@@ -164,7 +165,6 @@ impl Replica {
         let replica = Self {
             sink: BlockSink::spawn(&supervisor, opened.data_log, state.clone())?,
             blocks: opened.reader,
-            damaged_segments: opened.report.damaged_segments,
             state,
             supervisor,
             archive,
@@ -191,7 +191,7 @@ impl Replica {
         })
     }
 
-    /// Starts to scrub the archive, if this replica uploads to one, and to repair it from `sources`.
+    /// Starts to scrub the archive, and to repair it from `sources` if this replica uploads to it.
     pub fn repair_archive(
         &self,
         verifier: Arc<LogVerifier>,

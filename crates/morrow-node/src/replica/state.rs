@@ -55,12 +55,16 @@ impl ReplicaState {
         }
     }
 
-    /// Returns the missing heights, except the gaps that retention will prune because the archive has them.
+    /// Returns the missing heights, except the archived gaps that retention will prune or no source has.
     pub fn list_gaps(&self) -> Vec<RangeInclusive<Height>> {
         let blocks = &self.reader.blocks;
         let mut gaps = blocks.get_missing();
         let archived_end = blocks.find_archived_gap_end();
-        gaps.retain(|gap| Some(*gap.end()) > archived_end);
+        let unavailable = self.unavailable_gaps.lock();
+        gaps.retain(|gap| {
+            Some(*gap.end()) > archived_end
+                && !(unavailable.contains(gap) && blocks.is_archived(gap))
+        });
         gaps
     }
 

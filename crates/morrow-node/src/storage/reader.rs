@@ -10,7 +10,8 @@ use anyhow::{Context, Result, bail};
 use morrow_archive::Archive;
 use morrow_core::Input;
 use morrow_storage::{
-    BlockReader, ScrubCursor, SenderIndexer, SenderScrubCursor, SpaceLevel, StorageError,
+    BlockReader, LOST_BLOCK_TIMEOUT, LostBlockTimer, ScrubCursor, SenderIndexer, SenderScrubCursor,
+    SpaceLevel, StorageError,
 };
 use morrow_types::Height;
 
@@ -130,6 +131,7 @@ impl Reader {
     pub fn index_senders(&self, after_update: impl Fn(&mut SenderIndexer)) -> ! {
         let mut indexer = SenderIndexer::new(&self.blocks);
         let mut logged_names = BTreeSet::new();
+        let (mut lost_block_timer, created_at) = (LostBlockTimer::default(), Instant::now());
         // The start has not read the old files, so the first check is due at once.
         let (mut checked_at, mut min_pause, mut checked_damage) =
             (Instant::now(), Duration::ZERO, None);
@@ -151,11 +153,23 @@ impl Reader {
             if pause >= min_pause && (damage != checked_damage || pause >= FILE_CHECK_INTERVAL) {
                 let started_at = Instant::now();
                 self.check_files();
+                self.release_lost_blocks(&mut lost_block_timer, created_at.elapsed());
                 min_pause = started_at.elapsed() * FILE_CHECK_PAUSE_FACTOR;
                 (checked_at, checked_damage) = (Instant::now(), damage);
             }
             after_update(&mut indexer);
             std::thread::sleep(INDEX_INTERVAL);
+        }
+    }
+
+    fn release_lost_blocks(&self, timer: &mut LostBlockTimer, now: Duration) {
+        let released = self.report_failure(timer.release_blocks(&self.blocks, now));
+        for heights in released.into_iter().flatten() {
+            tracing::error!(
+                first_height = heights.start,
+                last_height = heights.end - 1,
+                "blocks have been unreadable for {LOST_BLOCK_TIMEOUT:?}; retention no longer waits for their upload or sender index"
+            );
         }
     }
 

@@ -31,6 +31,11 @@ const RETRY_INTERVAL_COUNT: usize = 100;
 const FIRST_PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A timeout discards the earlier pages, so this one outlasts the restart of a peer.
 const NEXT_PAGE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The pause between two scrubs of the timestamps doubles from the first of these to the second, so that
+/// a fetch that fails just after a start is soon repeated.
+const SCRUB_PAUSES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(3_600)];
+/// The pages that one step of that scrub reads. A pass over ten years then takes under an hour.
+const SCRUBBED_PAGE_COUNT: usize = 16;
 
 /// The open query, and each peer's answer to it.
 #[derive(Default)]
@@ -78,11 +83,17 @@ impl SenderSummaryFetcher {
             control,
             inbox: inbox.clone(),
             max_height_count: u64::MAX,
+            scrub_height: 1,
+            scrub_due_at: Instant::now(),
+            scrub_pause: SCRUB_PAUSES[0],
         };
         supervisor.spawn("summary-fetch", ThreadClass::Background, move || {
             loop {
                 if let Some(run) = download.fetch_next_run(&gap_receiver.recv()?) {
                     run_sender.send(run)?;
+                }
+                if let Err(error) = download.repair_timestamps() {
+                    tracing::warn!(%error, "cannot repair the timestamps of absent blocks");
                 }
             }
         })?;
@@ -105,9 +116,48 @@ struct Download {
     inbox: SenderSummaryInbox,
     /// It halves after a failure, because peers ignore a query that spans too many of their runs.
     max_height_count: u64,
+    /// Where and when the scrub of the timestamps continues.
+    scrub_height: u64,
+    scrub_due_at: Instant,
+    scrub_pause: Duration,
 }
 
 impl Download {
+    /// Fetches again the timestamps that are lost, although the index of their heights is intact.
+    fn repair_timestamps(&mut self) -> Result<(), StorageError> {
+        for _ in 0..SCRUBBED_PAGE_COUNT {
+            let snapshot = self.snapshot.get();
+            if Instant::now() < self.scrub_due_at
+                || !snapshot.is_ready()
+                || !snapshot.status.has_history
+            {
+                break;
+            }
+            let Some((heights, has_unknown)) = self.blocks.scrub_timestamps(self.scrub_height)?
+            else {
+                if std::mem::replace(&mut self.scrub_height, 1) > 1 {
+                    self.scrub_due_at = Instant::now() + self.scrub_pause;
+                    self.scrub_pause = SCRUB_PAUSES[1].min(2 * self.scrub_pause);
+                }
+                break;
+            };
+            self.scrub_height = heights.end;
+            // Peers ignore a query for heights that their index lacks.
+            if has_unknown && let Some(heights) = snapshot.status.find_fetchable_index(&heights) {
+                return self.fetch_timestamps(heights);
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch_timestamps(&self, heights: Range<u64>) -> Result<(), StorageError> {
+        for query in SenderSummaryQuery::iter_timestamp_queries(heights.clone()) {
+            let page = self.fetch_page(&query, query.heights.start == heights.start)?;
+            (self.blocks).write_timestamps(query.heights.start, &page.timestamps_ms)?;
+        }
+        Ok(())
+    }
+
     fn fetch_next_run(&mut self, gaps: &[Range<u64>]) -> Option<FetchedRun> {
         let heights = self.choose_heights(gaps.choose(&mut rand::rng())?)?;
         let (first_height, last_height) = (heights.start, heights.end - 1);
@@ -144,10 +194,7 @@ impl Download {
 
     fn fetch_run(&self, heights: Range<u64>) -> Result<FetchedRun, StorageError> {
         // These come first, so that a validator that has the index also has the timestamps.
-        for query in SenderSummaryQuery::iter_timestamp_queries(heights.clone()) {
-            let page = self.fetch_page(&query, query.heights.start == heights.start)?;
-            (self.blocks).write_timestamps(query.heights.start, &page.timestamps_ms)?;
-        }
+        self.fetch_timestamps(heights.clone())?;
         let mut query = SenderSummaryQuery {
             heights: heights.clone(),
             first_prefix: 0,

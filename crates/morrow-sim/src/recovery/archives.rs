@@ -1,13 +1,17 @@
 //! Each member's object store, its faults, and the checks of what a member answers from it.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_archive::{
-    Archive, ArchiveOptions, MemoryStore, Publisher, ScrubCursor, StoreError, StoreFault, Uploader,
+    Archive, ArchiveOptions, BlockSources, ChunkStream, MemoryStore, Publisher, RepairEvent,
+    RepairOptions, Repairer, StoreError, StoreFault, Uploader,
 };
 use morrow_crypto::SigningKey;
 use morrow_storage::{ArchiveLink, BlockReader, ListingQuery, Lookup, Options};
-use morrow_types::{BlockChunk, Genesis, HeaderVerifier, Height, LogPosition, LogVerifier};
+use morrow_types::{BlockChunk, Genesis, Height, LogPosition, LogVerifier};
+use rangemap::RangeSet;
 
 use super::RecoveryCheck;
 use super::cluster::Cluster;
@@ -53,10 +57,9 @@ pub(super) fn open_archive(
 /// What a power cut erases of a member's archive.
 pub(super) struct Archiver {
     archive: Arc<Archive>,
-    publisher: Arc<Publisher>,
     uploader: Uploader,
+    repairer: Repairer,
     verifier: Arc<LogVerifier>,
-    cursor: ScrubCursor,
 }
 
 impl Archiver {
@@ -69,36 +72,62 @@ impl Archiver {
     ) -> Self {
         let archive = open_archive(store, genesis, &key);
         let publisher = Arc::new(Publisher::new(archive.clone(), key));
+        // Each step scrubs, and asks another peer.
+        let options = RepairOptions {
+            scrub_interval: Duration::ZERO,
+            max_retry_delay: Duration::ZERO,
+            seed: 0,
+        };
         Self {
+            uploader: Uploader::new(publisher.clone(), blocks.clone()),
+            repairer: Repairer::new(
+                archive.clone(),
+                Some(publisher),
+                blocks,
+                verifier.clone(),
+                options,
+            ),
             archive,
-            uploader: Uploader::new(publisher.clone(), blocks),
-            publisher,
             verifier,
-            cursor: ScrubCursor::new(0),
         }
     }
 
-    fn run_step(&mut self, blocks: &BlockReader, peer: Option<&Source>) -> Result<(), StoreError> {
-        self.archive.update_archived_heights(blocks)?;
-        self.uploader.upload_object(false)?;
-        self.publisher.scrub_suspects()?;
-        self.publisher.scrub_object(&mut self.cursor)?;
-        let verifier: Arc<dyn HeaderVerifier> = self.verifier.clone();
-        for gap in self.archive.list_gaps(blocks)? {
-            let handovers = blocks.read_handovers()?;
-            self.publisher
-                .restore_from_store(&gap, &verifier, &handovers)?;
-            for gap in self.archive.list_incomplete_heights(&gap)? {
-                let chunks = peer.iter().flat_map(|it| it.iter_chunks(Height(gap.start)));
-                (self.publisher).import_blocks(
-                    gap.clone(),
-                    chunks,
-                    verifier.clone(),
-                    &handovers,
-                )?;
+    /// Runs one step of each of a node's threads, and returns their errors.
+    fn run_step(&mut self, blocks: &BlockReader, peer: &Peer, now: Duration) -> Vec<StoreError> {
+        let end_height = blocks.find_expiry_height().expect("the disk has no fault");
+        let results = [
+            self.archive.update_archived_heights(blocks),
+            self.uploader.upload_object(false).map(drop),
+            (self
+                .archive
+                .verify_stored_blocks(blocks, end_height, usize::MAX))
+            .map(drop),
+        ];
+        let mut errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        self.repairer.run_step(peer, &|| now, &mut |event| {
+            if let RepairEvent::Failure(error) = event {
+                errors.push(error);
             }
-        }
-        self.publisher.update_summary().map(drop)
+        });
+        errors
+    }
+}
+
+/// The one peer of a step, unless it is down.
+struct Peer(Option<Source>);
+
+impl BlockSources for Peer {
+    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>> {
+        let streams = self
+            .0
+            .iter()
+            .map(|it| it.iter_chunks(Height(heights.start)));
+        streams.map(|it| Box::new(it) as ChunkStream).collect()
+    }
+
+    /// One peer says nothing about the others, so no object waits.
+    fn list_claimed_epochs(&self) -> RangeSet<u64> {
+        RangeSet::new()
     }
 }
 
@@ -136,14 +165,15 @@ impl Cluster {
                 self.inject_store_fault(index);
             }
             let peer = &self.nodes[self.random.usize(..self.nodes.len())];
-            let peer = peer.process.as_ref().map(Process::to_source);
+            let peer = Peer(peer.process.as_ref().map(Process::to_source));
+            let now = self.read_clocks().monotonic;
             if let Some(Process {
                 archiver: Some(archiver),
                 storage,
                 ..
             }) = &mut self.nodes[index].process
-                && let Err(error @ StoreError::Forked(_)) =
-                    archiver.run_step(&storage.reader, peer.as_ref())
+                && let errors = archiver.run_step(&storage.reader, &peer, now)
+                && let Some(error) = errors.iter().find(|it| matches!(it, StoreError::Forked(_)))
             {
                 self.history
                     .add_violation(RecoveryCheck::Fork, error.to_string());
@@ -206,12 +236,17 @@ impl Cluster {
             let request_count = random.u64(..MAX_FAILED_REQUESTS) >> random.u8(..8);
             return store.inject_fault(faults[random.usize(..faults.len())], 0..request_count);
         }
-        store.edit_objects(|objects| {
+        let unreadable_name = store.edit_objects(|objects| {
             let name = random.choice(objects.keys())?.clone();
             let mut bytes = objects.remove(&name).filter(|_| random.bool())?.to_vec();
             *random.choice(&mut bytes)? ^= 1;
-            objects.insert(name, bytes.into())
+            let has_bad_sector = name.ends_with(".archive") && bytes.len().is_multiple_of(2);
+            objects.insert(name.clone(), bytes.into());
+            has_bad_sector.then_some(name)
         });
+        if let Some(name) = unreadable_name {
+            store.fail_reads(&name);
+        }
     }
 
     /// Looks up one transfer, and counts those of one page.

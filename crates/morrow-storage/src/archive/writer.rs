@@ -42,8 +42,18 @@ pub fn export_archive(
 }
 
 impl BlockReader {
-    /// Returns the stored handovers, by ascending epoch.
+    /// Returns the stored handovers, by ascending epoch. The process that writes them has them in
+    /// memory, so damage to the file costs it none.
     pub fn read_handovers(&self) -> Result<Vec<Arc<Handover>>, StorageError> {
+        if self.store.directory.is_writable() {
+            return Ok(self
+                .store
+                .get_catalog()
+                .handovers
+                .values()
+                .cloned()
+                .collect());
+        }
         let mut handovers = BTreeMap::new();
         for record in read_records(&self.store.directory)? {
             if let EpochRecord::Handover(handover) = record {

@@ -10,6 +10,7 @@ const STORAGE_NAMES: &[&str] = &[
     "abandoned---.archive",
     "batch-loss",
     "data-.log",
+    "data-.log.unsalvaged",
     "directory-id",
     "epochs.log",
     "epochs.log.damaged-",
@@ -23,11 +24,12 @@ const STORAGE_NAMES: &[&str] = &[
     "reserve-",
     "senders--.bin",
     "senders--.bin.unconfirmed",
+    "senders--.bin.unconfirmed-",
     "timestamps.bin",
     "votes.log",
 ];
 /// Entries that show no other purpose of the directory, and that root may own.
-const NEUTRAL_NAMES: [&str; 2] = ["confirmed-time", "lost+found"];
+const NEUTRAL_NAMES: [&str; 3] = ["archive-directory", "confirmed-time", "lost+found"];
 /// Marks a directory that users share, such as `/tmp`.
 const STICKY_BIT: u32 = 0o1000;
 

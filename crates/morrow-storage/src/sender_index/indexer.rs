@@ -1,7 +1,7 @@
 //! Writes and merges the runs of the sender index.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -31,6 +31,8 @@ pub struct SenderIndexer {
     store: Arc<Store>,
     /// The index's files in the directory. `None` before the first update.
     file_names: Option<BTreeSet<String>>,
+    /// The runs with a `confirmed_height`, each with the offset of its latest failed read.
+    postponed_runs: BTreeMap<Run, u64>,
 }
 
 impl SenderIndexer {
@@ -39,6 +41,7 @@ impl SenderIndexer {
         Self {
             store: reader.store.clone(),
             file_names: None,
+            postponed_runs: BTreeMap::new(),
         }
     }
 
@@ -48,6 +51,7 @@ impl SenderIndexer {
         if self.file_names.is_none() {
             self.load_runs()?;
         }
+        self.truncate_postponed_runs()?;
         self.resume_runs();
         self.flush_tail()?;
         self.index_older_blocks()?;
@@ -100,8 +104,44 @@ impl SenderIndexer {
         index.lock_runs().extend(valid_runs);
         // A listing may have started the tail inside one of these runs.
         *index.lock_tail() = Default::default();
+        let unconfirmed = names
+            .iter()
+            .filter_map(|name| Run::from_unconfirmed_name(name));
+        let postponed = unconfirmed.filter(|it| it.confirmed_height.is_some());
+        self.postponed_runs = postponed.map(|run| (run, 0)).collect();
         self.file_names = Some(names);
         result
+    }
+
+    /// Writes the confirmed part of each postponed run that is readable again, for [`Self::resume_runs`].
+    fn truncate_postponed_runs(&mut self) -> Result<()> {
+        let (directory, index) = (&self.store.directory, &self.store.senders);
+        for (run, offset) in self.postponed_runs.clone() {
+            // The blocks that are still stored may have been indexed again since.
+            let height = run.confirmed_height.unwrap_or(0);
+            let last_height = index
+                .find_run(height)
+                .map_or(height, |it| it.first_height - 1);
+            let is_stored = (self.file_names.iter()).any(|names| names.contains(&run.get_name()));
+            if last_height < run.first_height || !is_stored {
+                self.postponed_runs.remove(&run);
+            } else if run.verify_page(directory, offset).is_ok()
+                && self.has_space_for(&[run.load(directory).unwrap_or(run)])?
+            {
+                match run.write_lower_part(directory, last_height) {
+                    Ok(part) => {
+                        self.postponed_runs.remove(&run);
+                        index.lock_suspended_runs().insert(part, 0);
+                        (self.file_names.get_or_insert_default()).insert(part.get_name());
+                    }
+                    Err(error) => {
+                        let offset = error.get_damage_offset().ok_or(error)?;
+                        self.postponed_runs.insert(run, offset);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Uses each suspended run again whose failed read now succeeds, unless it partly overlaps another.

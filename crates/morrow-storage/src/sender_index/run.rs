@@ -27,6 +27,9 @@ pub(super) struct Run {
     pub first_height: u64,
     pub last_height: u64,
     pub entry_count: u32,
+    /// For a file that a start had to truncate and could not read, the highest block at that start. Only
+    /// the entries up to it may be used, because other blocks can have taken the later heights.
+    pub confirmed_height: Option<u64>,
 }
 
 impl Run {
@@ -40,6 +43,7 @@ impl Run {
             first_height: *heights.start(),
             last_height: *heights.end(),
             entry_count: 0,
+            confirmed_height: None,
         };
         let (name, salt) = (run.get_name(), run.get_checksum_salt());
         let result = LogFile::create(directory, &name, salt, |file| {
@@ -75,6 +79,7 @@ impl Run {
             first_height,
             last_height,
             entry_count: 0,
+            confirmed_height: None,
         };
         (run.get_name() == name).then_some(run)
     }
@@ -152,17 +157,48 @@ impl Run {
     }
 
     pub fn get_name(self) -> String {
+        match self.confirmed_height {
+            Some(height) => format!("{}-{height:010}", self.get_unconfirmed_name()),
+            None => self.get_original_name(),
+        }
+    }
+
+    fn get_original_name(self) -> String {
         let (first, last) = (self.first_height, self.last_height);
         format!("{RUN_NAME_PREFIX}{first:010}-{last:010}.bin")
     }
 
     /// Returns the name under which the file is kept, unused, if some of its blocks were lost.
     pub fn get_unconfirmed_name(self) -> String {
-        self.get_name() + UNCONFIRMED_SUFFIX
+        self.get_original_name() + UNCONFIRMED_SUFFIX
     }
 
+    /// Also accepts the name of a run with a `confirmed_height`.
     pub fn from_unconfirmed_name(name: &str) -> Option<Self> {
-        Self::from_name(name.strip_suffix(UNCONFIRMED_SUFFIX)?)
+        let (original_name, suffix) = name.split_once(UNCONFIRMED_SUFFIX)?;
+        let confirmed_height = match suffix {
+            "" => None,
+            _ => Some(suffix.strip_prefix('-')?.parse().ok()?),
+        };
+        Some(Self {
+            confirmed_height,
+            ..Self::from_name(original_name)?
+        })
+    }
+
+    /// Durably creates the run of the entries up to `last_height`.
+    pub fn write_lower_part(self, directory: &Directory, last_height: u64) -> Result<Self> {
+        let truncate_entry = |entry: Entry| match entry.get_group() {
+            _ if entry.get_height() <= last_height => Some(entry),
+            Some(_) => None,
+            // A sender summary also stands for the earlier transfers of its sender.
+            None => {
+                Some(Entry::from_prefix(entry.get_sender_prefix(), last_height).to_sender_summary())
+            }
+        };
+        let entries = self.load(directory)?.iter_entries(directory, None)?;
+        let entries = entries.filter_map(|entry| entry.map(truncate_entry).transpose());
+        Self::create(directory, self.first_height..=last_height, entries)
     }
 
     /// Returns the number of pages that a binary search reads.
@@ -195,7 +231,7 @@ impl Run {
 
     /// Frame checksums cover this value, so a file is invalid under the name of other heights.
     fn get_checksum_salt(self) -> u32 {
-        crc32fast::hash(self.get_name().as_bytes())
+        crc32fast::hash(self.get_original_name().as_bytes())
     }
 
     fn read_page(self, file: &File, index: u32) -> Result<Vec<Entry>> {

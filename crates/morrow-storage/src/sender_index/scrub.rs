@@ -1,5 +1,10 @@
 //! Finds damaged runs while peers can still replace them. Until then they count as copies for a wipe.
 
+use std::ops::Range;
+
+use morrow_types::MAX_PAGE_TIMESTAMPS;
+use rangemap::RangeInclusiveSet;
+
 use super::run::Run;
 use crate::error::{Result, ignore_damage};
 use crate::{BlockReader, StorageError};
@@ -42,6 +47,20 @@ impl BlockReader {
             }
         }
         Ok(false)
+    }
+
+    /// Reads the timestamps of the next absent blocks from `min_height` on that the index covers, for
+    /// one page. Returns their heights and whether one is unknown, or `None` if there are none.
+    pub fn scrub_timestamps(&self, min_height: u64) -> Result<Option<(Range<u64>, bool)>> {
+        let mut absent = RangeInclusiveSet::from_iter(self.store.senders.list_run_heights());
+        (self.store.get_catalog().held.iter()).for_each(|it| absent.remove(it.clone()));
+        let Some(range) = absent.overlapping(min_height..=u64::MAX).next() else {
+            return Ok(None);
+        };
+        let start = min_height.max(*range.start());
+        let heights = start..(range.end() + 1).min(start + MAX_PAGE_TIMESTAMPS);
+        let has_unknown = self.read_timestamps_ms(heights.clone())?.contains(&0);
+        Ok(Some((heights, has_unknown)))
     }
 
     /// Suspends each run whose file is missing or truncated.

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use super::entry::{Entry, read_run_entries};
+use super::entry::read_run_entries;
 use super::run::Run;
 use crate::StorageError;
 use crate::directory::Directory;
@@ -16,30 +16,30 @@ const SPARE_INODE_COUNT: u64 = 6;
 
 /// Replaces each run that reaches above the stored blocks with its part below. If the whole network
 /// has lost the higher blocks, others will take their heights, and the run would hide their transfers.
+/// The indexer does that later for a run that cannot be read now.
 pub(crate) fn truncate_runs(store: &Store) -> Result<()> {
     let (directory, catalog) = (&store.directory, store.get_catalog());
     let known_height = catalog.height.max(catalog.first_height - 1);
     drop(catalog);
-    let truncate_entry = |entry: Entry| match entry.get_group() {
-        _ if entry.get_height() <= known_height => Some(entry),
-        Some(_) => None,
-        // A sender summary also stands for the earlier transfers of its sender.
-        None => {
-            Some(Entry::from_prefix(entry.get_sender_prefix(), known_height).to_sender_summary())
-        }
-    };
     let names = directory.list_files()?;
-    let runs = names.iter().filter_map(|name| Run::from_name(name));
-    for run in runs.filter(|run| run.last_height > known_height) {
-        if run.first_height <= known_height && run.load(directory).is_ok() {
-            let result = run.iter_entries(directory, None).and_then(|entries| {
-                let entries = entries.filter_map(|entry| entry.map(truncate_entry).transpose());
-                Run::create(directory, run.first_height..=known_height, entries)
-            });
-            ignore_damage(result)?;
-        }
+    let runs = names.iter().filter_map(|name| {
+        let postponed = Run::from_unconfirmed_name(name).filter(|it| it.confirmed_height.is_some());
+        postponed.or(Run::from_name(name))
+    });
+    for run in runs.filter(|run| run.confirmed_height.unwrap_or(run.last_height) > known_height) {
+        let is_postponed = run.first_height <= known_height
+            && (run.load(directory).is_err()
+                || ignore_damage(run.write_lower_part(directory, known_height))?.is_none());
+        let postponed = Run {
+            confirmed_height: Some(known_height),
+            ..run
+        };
+        let name = match is_postponed {
+            true => postponed.get_name(),
+            false => run.get_unconfirmed_name(),
+        };
         if let Some(mut file) = directory.open_file(&run.get_name())? {
-            directory.rename_file(&mut file, &run.get_unconfirmed_name())?;
+            directory.rename_file(&mut file, &name)?;
             directory.sync()?;
         }
     }
@@ -54,7 +54,8 @@ pub(crate) fn index_lowest_blocks(
     end_height: u64,
 ) -> Result<u64> {
     let find_unindexed = || -> Result<_> {
-        let mut unindexed = store.list_unindexed()?;
+        let held = store.get_catalog().held.clone();
+        let mut unindexed = store.list_unindexed(held)?;
         unindexed.remove(end_height..=u64::MAX);
         Ok(unindexed.first().cloned())
     };

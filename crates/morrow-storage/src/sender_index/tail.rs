@@ -56,15 +56,19 @@ impl Tail {
 
 impl Store {
     pub fn find_first_unindexed(&self) -> Result<Option<u64>> {
+        let protected = self.get_catalog().list_protected_heights();
         Ok(self
-            .list_unindexed()?
+            .list_unindexed(protected)?
             .first()
             .map(|heights| *heights.start()))
     }
 
-    /// Returns the retained blocks that are stored and are in no run. The tail does not count,
+    /// Returns those of `heights` that are retained and are in no run. The tail does not count,
     /// because a restart loses it.
-    pub fn list_unindexed(&self) -> Result<RangeInclusiveSet<u64>> {
+    pub fn list_unindexed(
+        &self,
+        heights: RangeInclusiveSet<u64>,
+    ) -> Result<RangeInclusiveSet<u64>> {
         let mut indexed = self.senders.list_run_heights();
         // A start applies retention before the indexer has loaded the runs.
         if indexed.is_empty() && self.senders.lock_suspended_runs().is_empty() {
@@ -73,9 +77,8 @@ impl Store {
             let runs = runs.filter_map(|run| run.load(&self.directory).ok());
             indexed.extend(runs.map(Run::get_heights));
         }
-        let catalog = self.get_catalog();
-        let mut unindexed = catalog.held.clone();
-        unindexed.remove(0..=catalog.first_height - 1);
+        let mut unindexed = heights;
+        unindexed.remove(0..=self.get_catalog().first_height - 1);
         indexed
             .into_iter()
             .for_each(|heights| unindexed.remove(heights));

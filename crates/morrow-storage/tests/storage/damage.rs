@@ -342,3 +342,25 @@ fn repaired_block_is_not_reported_as_damaged() {
     write_records(&mut opened, &[chain.fetch_block(2)]);
     assert_eq!(opened.reader.take_damaged_heights(), []);
 }
+
+#[test]
+fn salvage_stays_due_until_a_run_finishes_it() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let options = morrow_storage::Options {
+        has_salvage: true,
+        ..Default::default()
+    };
+    write_records(
+        &mut open_disk(&disk, options).unwrap(),
+        &chain.add_blocks(9, 2, 1_000),
+    );
+    damage_bytes(&disk, chain.get_block(4).body.get(0).unwrap().as_bytes());
+    let names = open_disk(&disk, options).unwrap().report.damaged_segments;
+    let reader = open_disk(&disk.take_durable_snapshot(), options)
+        .unwrap()
+        .reader;
+    assert!(!names.is_empty());
+    assert_eq!(reader.list_unsalvaged_segments().unwrap(), names);
+    reader.finish_salvage(&names).unwrap();
+    assert!(reader.list_unsalvaged_segments().unwrap().is_empty());
+}

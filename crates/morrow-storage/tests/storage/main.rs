@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod archive;
+mod archived_heights;
 mod blocks;
 mod chain;
 mod damage;

@@ -291,6 +291,50 @@ fn run_of_pruned_blocks_survives_read_errors() {
     }
 }
 
+#[test]
+fn run_that_a_start_cannot_truncate_is_truncated_once_it_is_readable() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let options = Options {
+        sender_run_entries: 1 << 16,
+        sender_run_blocks: 60,
+        ..create_options(None)
+    };
+    write_indexed_blocks(&mut open_disk(&disk, options).unwrap(), &mut chain, 60);
+    let name = list_runs(&disk).remove(0);
+    assert_eq!(name, "senders-0000000001-0000000060.bin");
+    let first_height = open_disk(&disk, create_options(Some(0)))
+        .unwrap()
+        .reader
+        .get_first_height()
+        .0;
+    assert!((2..60).contains(&first_height));
+    (0..40).for_each(|_| drop(add_mixed_block(&mut chain)));
+    for segment in disk
+        .list_files()
+        .unwrap()
+        .iter()
+        .filter(|it| it.starts_with("data-"))
+    {
+        disk.remove_file(segment).unwrap();
+    }
+    disk.fail_reads(&name, 100, Errno::IO, u64::MAX);
+    let mut opened = open_disk(&disk, create_options(None)).unwrap();
+    let mut indexer = SenderIndexer::new(&opened.reader);
+    indexer.update_index().unwrap();
+    write_records(&mut opened, &[chain.fetch_block(100)]);
+    assert_eq!(
+        indexer.list_gaps(),
+        std::iter::once(1..100).collect::<Vec<_>>()
+    );
+    disk.fail_reads(&name, 100, Errno::IO, 0);
+    indexer.update_index().unwrap();
+    // The entries of the lost blocks stay unused, although the disk has a higher block now.
+    assert_eq!(
+        indexer.list_gaps(),
+        std::iter::once(first_height..100).collect::<Vec<_>>()
+    );
+}
+
 fn is_index_claimed(reader: &BlockReader) -> bool {
     reader.get_inventory().indexed.contains(1)
 }

@@ -2,19 +2,21 @@
 
 use std::fs::File;
 use std::io::BufReader;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use morrow_node::{ArchiveConfig, ArchiveUrl, Config, OpenArchive};
 use morrow_storage::ArchiveReader;
 use morrow_types::{Genesis, Height, LogVerifier, Network};
+use rangemap::RangeSet;
 
 use crate::output::print_line;
 
 /// Verify archive files of any version, and add their blocks to a node's object store
 ///
-/// Blocks that the store has are skipped, so the command can be repeated. The node may be running.
+/// Blocks whose objects are intact are skipped, so the command can be repeated. The node may be running.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Files from `morrow archive export`, or objects from any bank's store
@@ -47,11 +49,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let store = OpenArchive::open(&config, &genesis, sealing.as_ref())?;
     let verifier = Arc::new(verifier);
     store.archive.load_coverage()?;
+    let mut uploaded = RangeSet::new();
     for path in &arguments.archives {
-        upload_file(&store, path, &genesis.to_network(), &verifier)
+        let heights = upload_file(&store, path, &genesis.to_network(), &verifier)
             .with_context(|| format!("cannot upload {}", path.display()))?;
+        uploaded.insert(heights);
     }
-    for heights in store.archive.get_covered_heights()? {
+    for heights in uploaded {
         print_line(format_args!(
             "The archive has heights {} to {}",
             heights.start,
@@ -61,20 +65,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Returns the heights of the file, all of which it has read from the store.
 fn upload_file(
     store: &OpenArchive,
     path: &Path,
     network: &Network,
     verifier: &Arc<LogVerifier>,
-) -> Result<()> {
+) -> Result<Range<u64>> {
     let publisher = store.publisher.as_ref().expect("the archive has a key");
     let mut file = ArchiveReader::new(BufReader::new(File::open(path)?), network)?;
     let handovers = file.verify_handovers(network, verifier)?;
     let (first, last) = file.get_heights().into_inner();
-    for gap in store
-        .archive
-        .list_incomplete_heights(&(first.0..last.plus(1).0))?
-    {
+    let heights = first.0..last.plus(1).0;
+    store.archive.verify_heights(&heights)?;
+    for gap in store.archive.list_incomplete_heights(&heights)? {
         file.seek_to_height(Height(gap.start))?;
         let mut read_result = Ok(());
         let chunks = std::iter::from_fn(|| {
@@ -85,5 +89,12 @@ fn upload_file(
         publisher.import_blocks(gap, chunks, verifier.clone(), &handovers)?;
         read_result?;
     }
-    Ok(())
+    if let Some(gap) = store.archive.list_incomplete_heights(&heights)?.first() {
+        bail!(
+            "the archive still lacks heights {} to {}",
+            gap.start,
+            gap.end - 1
+        );
+    }
+    Ok(heights)
 }

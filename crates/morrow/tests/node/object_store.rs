@@ -206,6 +206,42 @@ async fn observer_serves_no_archived_block_above_its_stored_height() {
 }
 
 #[test]
+fn new_archive_and_observer_pass_an_object_that_is_lost_for_good() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "2000"]);
+    network.run_script("mkdir -p store/0 store/1");
+    let enable_archive = |network: &TestNetwork, index: usize| {
+        let url = format!("{}/{index}", network.get_store_url());
+        network.edit_config(index, |config| {
+            config.archive = Some(morrow_node::ArchiveConfig::new(url.parse().unwrap()))
+        });
+    };
+    enable_archive(&network, 0);
+    network.start_with_retention();
+    let list_objects = |network: &TestNetwork, index: usize| {
+        let paths = network.run_script(&format!("find store/{index} -name '*.archive' | sort"));
+        Vec::from_iter(paths.lines().map(str::to_owned))
+    };
+    wait_until("two objects exist", || list_objects(&network, 0).len() >= 2);
+    let paths = list_objects(&network, 0);
+    let height: u64 = paths[1].rsplit('/').next().unwrap()[..12].parse().unwrap();
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_pruned(index, height));
+    network.run_script(&format!("rm {}", paths[0]));
+    network.wait_for_log(0, "missing or altered");
+
+    network.stop_validator(1, Signal::TERM);
+    enable_archive(&network, 1);
+    network.start_validators(1..2);
+    network.start_observer(&format!(
+        "--http-listen {}",
+        network.get_address(OBSERVER, 2)
+    ));
+    wait_until("the new archive has the block", || {
+        (list_objects(&network, 1).iter()).any(|it| it.contains(&format!("/{height:012}-")))
+    });
+    network.wait_for_metric(OBSERVER, "morrow_first_height", height as f64);
+}
+
+#[test]
 fn archive_of_version_0_4_0_is_uploaded_and_streams_the_same_blocks() {
     let network = TestNetwork::reserve();
     let fixture = concat!(

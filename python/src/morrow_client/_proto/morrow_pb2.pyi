@@ -960,6 +960,7 @@ class GetStatusResponse(_message.Message):
     IS_WORK_DIVIDED_FIELD_NUMBER: _builtins.int
     IS_TOO_SLOW_FIELD_NUMBER: _builtins.int
     INDEXED_HEIGHTS_FIELD_NUMBER: _builtins.int
+    STORED_HEIGHTS_FIELD_NUMBER: _builtins.int
     PROTOCOL_VERSION_FIELD_NUMBER: _builtins.int
     PREPARED_PROTOCOL_VERSIONS_FIELD_NUMBER: _builtins.int
     UPGRADE_PROBLEM_FIELD_NUMBER: _builtins.int
@@ -990,7 +991,7 @@ class GetStatusResponse(_message.Message):
     ready, voting and whole.
     """
     first_height: _builtins.int
-    """The lowest stored block. Older ones are pruned or not yet fetched."""
+    """No lower block is stored: those are pruned or not yet fetched. It is 1 while the archive is unread."""
     mode: _builtins.str
     """How often the validator expects a block: "normal", "short-interval" or "overloaded"."""
     backoff_ms: _builtins.int
@@ -1020,6 +1021,10 @@ class GetStatusResponse(_message.Message):
     indexed_heights: _builtins.bytes
     """The heights of which a validator has the block or its sender index, as a Borsh list of up to 16
     ranges (start, exclusive end). Empty if it does not vote.
+    """
+    stored_heights: _builtins.bytes
+    """In the same form, the heights whose blocks are on its disk or in an archive that works, and all
+    heights above them. Empty for an observer, and before release 0.5.1.
     """
     protocol_version: _builtins.int
     """The version of the peer protocol that the validator speaks. 0 before release 0.4.1."""
@@ -1085,13 +1090,14 @@ class GetStatusResponse(_message.Message):
         is_work_divided: _builtins.bool = ...,
         is_too_slow: _builtins.bool = ...,
         indexed_heights: _builtins.bytes = ...,
+        stored_heights: _builtins.bytes = ...,
         protocol_version: _builtins.int = ...,
         prepared_protocol_versions: _abc.Iterable[_builtins.int] | None = ...,
         upgrade_problem: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "leader", b"leader", "signature", b"signature"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "generation", b"generation", "indexed_heights", b"indexed_heights", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "prepared_protocol_versions", b"prepared_protocol_versions", "protocol_version", b"protocol_version", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "unconfirmed_members", b"unconfirmed_members", "upgrade_problem", b"upgrade_problem", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_leader", b"_leader", "backoff_ms", b"backoff_ms", "data_usage_bytes_per_second", b"data_usage_bytes_per_second", "durable_height", b"durable_height", "epoch", b"epoch", "finalized_height", b"finalized_height", "first_height", b"first_height", "generation", b"generation", "indexed_heights", b"indexed_heights", "is_ready", b"is_ready", "is_safe_to_stop", b"is_safe_to_stop", "is_too_slow", b"is_too_slow", "is_voting", b"is_voting", "is_whole", b"is_whole", "is_work_divided", b"is_work_divided", "lane_budget_bytes_per_second", b"lane_budget_bytes_per_second", "lane_guaranteed_bytes_per_second", b"lane_guaranteed_bytes_per_second", "lane_usage_bytes_per_second", b"lane_usage_bytes_per_second", "leader", b"leader", "members", b"members", "missing_block_count", b"missing_block_count", "mode", b"mode", "network_id", b"network_id", "offenders", b"offenders", "participation", b"participation", "pending_transfer_count", b"pending_transfer_count", "prepared_protocol_versions", b"prepared_protocol_versions", "protocol_version", b"protocol_version", "signature", b"signature", "skipped_proposers", b"skipped_proposers", "stored_heights", b"stored_heights", "unconfirmed_members", b"unconfirmed_members", "upgrade_problem", b"upgrade_problem", "upload_bytes_per_second", b"upload_bytes_per_second", "validator_index", b"validator_index", "view", b"view"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__leader: _TypeAlias = _typing.Literal["leader"]  # noqa: Y015
     _WhichOneofArgType__leader: _TypeAlias = _typing.Literal["_leader", b"_leader"]  # noqa: Y015
@@ -1288,22 +1294,26 @@ class Member(_message.Message):
     ID_FIELD_NUMBER: _builtins.int
     NAME_FIELD_NUMBER: _builtins.int
     INDEXED_HEIGHTS_FIELD_NUMBER: _builtins.int
+    STORED_HEIGHTS_FIELD_NUMBER: _builtins.int
     id: _builtins.int
     name: _builtins.str
     indexed_heights: _builtins.bytes
     """The `indexed_heights` that this member last claimed to the validator. Empty unless it is
     connected and voting.
     """
+    stored_heights: _builtins.bytes
+    """The same for its `stored_heights`."""
     def __init__(
         self,
         *,
         id: _builtins.int = ...,
         name: _builtins.str = ...,
         indexed_heights: _builtins.bytes = ...,
+        stored_heights: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["id", b"id", "indexed_heights", b"indexed_heights", "name", b"name"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["id", b"id", "indexed_heights", b"indexed_heights", "name", b"name", "stored_heights", b"stored_heights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use morrow_types::{Configuration, Genesis};
+use morrow_api::proto::ListTransfersRequest;
+use morrow_client::Connector;
+use morrow_crypto::PublicKey;
+use morrow_types::{Configuration, Genesis, Height, LogPosition};
 use rustix::process::Signal;
 
 use super::recovery::restart_with_empty_disk;
@@ -58,6 +61,56 @@ fn change_that_removes_the_only_member_with_old_blocks_is_refused() {
     network.stop_validator(4, Signal::TERM);
     let output = network.run_client("reconfigure rehearse --directory . --remove 4");
     assert_failure(&output, 1, "member 4 does not answer");
+}
+
+#[test]
+fn faulty_copy_of_the_last_blocks_is_unsafe_until_it_is_copied_again() {
+    let mut network = start_pruned_network(4);
+    let path = "/safez?operation=restart";
+    network.stop_validator(4, Signal::TERM);
+    network.run_script("mv validator-4 original && cp -a original validator-4 && truncate -s 100 validator-4/data/data-0000000000.log");
+    network.start_validators(4..5);
+    network.wait_for_probe_failure(4, path, "damaged copy");
+    network.stop_validator(4, Signal::TERM);
+    network.run_script("rm -r validator-4 && cp -a original validator-4");
+    network.start_validators(4..5);
+    wait_until("a restart is safe", || {
+        (network.get_http(4, path)).is_some_and(|(code, _)| code == 200)
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_timestamps_of_pruned_blocks_are_fetched_again() {
+    let mut network = start_pruned_network(5);
+    network.wait_until_safe_to_stop(0);
+    // A wiped validator has them only in this file.
+    restart_with_empty_disk(&mut network, 0);
+    network.wait_until_safe_to_stop(0);
+    network.stop_validator(0, Signal::TERM);
+    network.run_script("rm validator-0/data/timestamps.bin");
+    network.start_validators(0..1);
+    network.wait_until_ready(0);
+    let read_timestamp_ms = async |index| {
+        let url = format!("http://{}", network.get_address(index, 1));
+        let range = LogPosition::from_height(Height(1))..LogPosition::END;
+        let request = ListTransfersRequest {
+            is_timestamp_only: true,
+            ..ListTransfersRequest::new(&PublicKey([9; 32]), range, true)
+        };
+        let mut channel = Connector::new(&url, None).unwrap().open_channel();
+        let response = channel.list_transfers(request).await.unwrap();
+        response.into_inner().start_timestamp_ms
+    };
+    let expected_ms = read_timestamp_ms(1).await;
+    assert!(expected_ms > 0);
+    let wait_for_timestamp = async {
+        while read_timestamp_ms(0).await != expected_ms {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_timestamp)
+        .await
+        .unwrap();
 }
 
 #[test]
