@@ -24,6 +24,9 @@ use crate::{
 /// For fewer, waking a thread costs more processor time than the signatures.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
+/// With fewer, the threads would often wait for the last signature of a group.
+const EXTERNAL_SIGNATURES_PER_THREAD: usize = 8;
+
 /// The first bytes of a signature, which depend on its nonce.
 pub type SignaturePrefix = [u8; 16];
 
@@ -166,6 +169,16 @@ impl Account {
             .filter(|(_, transfer)| self.has_signed(*transfer));
         let senders: HashSet<_> = own.map(|(sender, _)| sender).collect();
         block.select_receipts(|_, it| senders.contains(&it.get_sender()))
+    }
+
+    /// Returns how many orders are signed before the first of them is sent.
+    pub fn get_signing_group_size(&self) -> usize {
+        match &self.signer {
+            Signer::External(signer) => {
+                EXTERNAL_SIGNATURES_PER_THREAD * signer.get_thread_pool().current_num_threads()
+            }
+            _ => usize::MAX,
+        }
     }
 
     /// Signs each of `attempts`, which has the index of its order.

@@ -79,14 +79,14 @@ impl<'a> PaymentRun<'a> {
         self.update_pending_conflicts().await
     }
 
-    async fn send_open_orders(&mut self, started_at: Instant) -> Result<()> {
+    async fn send_open_orders(&mut self, mut started_at: Instant) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             if !self.wait_for_slot(started_at).await? {
                 return Ok(());
             }
             self.check_deadline_support().await?;
             self.decide_orders(Pass::Send).await?;
-            self.send_attempts(started_at + OUTCOME_GRACE).await?;
+            started_at += self.send_attempts(started_at + OUTCOME_GRACE).await?;
         }
         self.decide_orders(Pass::Offline).await?;
         self.finish_open_orders(UnknownResult::TooManyAttempts(MAX_ATTEMPT_COUNT));

@@ -1,5 +1,7 @@
 //! Signs and sends the attempts of a run, and records their outcomes.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use morrow_client::{Outcome, UnknownCause};
 use morrow_types::{IdAge, Receipt, Transfer, TransferId};
@@ -7,31 +9,36 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::PaymentRun;
+use crate::account::InFlightGuard;
 use crate::decision::Attempt;
 use crate::engine::{Change, Outcomes};
 use crate::state_file::Durability;
 use crate::{PaymentStatus, Timestamp, UnknownResult};
 
+/// Takes the outcome of the order with an index.
+type OutcomeSender = mpsc::UnboundedSender<(usize, Outcome)>;
+
 impl PaymentRun<'_> {
     /// Sends the attempt of each open order. An order stays open if its id has expired, if another
     /// transfer took the id, or if the submission that it joined has timed out. The record then decides
     /// what follows.
-    pub(super) async fn send_attempts(&mut self, started_at: Instant) -> Result<()> {
+    ///
+    /// Returns the time that an external signer has taken, which does not count toward the timeout.
+    pub(super) async fn send_attempts(&mut self, started_at: Instant) -> Result<Duration> {
         if !self.has_open_orders() {
-            return Ok(());
+            return Ok(Duration::ZERO);
         }
-        let waiting = (self.submissions.backlog).add_orders(self.list_open_indexes().len());
-        let (log, transfers) = (self.log, self.sign_attempts().await?);
-        let exact = (transfers.iter())
-            .filter(|(index, _)| self.attempts[index].is_exact)
-            .map(|(index, it)| (it.to_ref(), &self.orders[*index].reference));
-        let in_flight = log.state_file.account.mark_in_flight(exact);
-        let receiver = self.start_submissions(transfers).await;
-        drop(waiting);
+        let (log, signing_started_at) = (self.log, Instant::now());
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let in_flight = self.sign_and_submit(sender).await?;
+        let signing_time = match log.state_file.account.is_external() {
+            true => signing_started_at.elapsed(),
+            false => Duration::ZERO,
+        };
         let mut outcomes = Outcomes::default();
         let receive = self.receive_outcomes(receiver, &mut outcomes);
         let is_late = log
-            .run_with_timeout(started_at, receive)
+            .run_with_timeout(started_at + signing_time, receive)
             .await
             .transpose()?
             .is_none();
@@ -49,7 +56,7 @@ impl PaymentRun<'_> {
         if self.has_open_orders() {
             job.await?;
         }
-        Ok(())
+        Ok(signing_time)
     }
 
     /// It ends early once the state file knows each remaining result without a validator's word.
@@ -92,21 +99,40 @@ impl PaymentRun<'_> {
             && (self.get_expiry_ms(attempt.id) <= time.0 || deadline.is_some_and(|it| it < time))
     }
 
-    async fn sign_attempts(&self) -> Result<Vec<(usize, Transfer)>> {
-        let indexes = self.list_open_indexes().into_iter();
-        let attempts: Vec<_> = indexes
-            .map(|index| (index, self.attempts[&index]))
-            .collect();
-        let (orders, account) = (self.orders.clone(), self.log.state_file.account.clone());
-        account.sign_orders(orders, attempts).await
+    /// Submits each group as soon as it is signed, so that a cancelled or failed run has still paid
+    /// some orders, and keeps a slow signer busy for only one more group.
+    async fn sign_and_submit(&mut self, sender: OutcomeSender) -> Result<Vec<InFlightGuard>> {
+        let (account, mut in_flight) = (&self.log.state_file.account, Vec::new());
+        for group in self
+            .list_open_indexes()
+            .chunks(account.get_signing_group_size())
+        {
+            let _waiting = self.submissions.backlog.add_orders(group.len());
+            // An id can have expired while the earlier groups were signed.
+            let time = (!in_flight.is_empty())
+                .then(|| self.log.watch_progress().borrow().get_block_time());
+            let attempts = (group.iter())
+                .filter(|index| !time.is_some_and(|time| self.is_decided_by(**index, time)))
+                .map(|index| (*index, self.attempts[index]));
+            let signing = account
+                .clone()
+                .sign_orders(self.orders.clone(), attempts.collect());
+            let transfers = signing.await?;
+            let exact = (transfers.iter())
+                .filter(|(index, _)| self.attempts[index].is_exact)
+                .map(|(index, it)| (it.to_ref(), &self.orders[*index].reference));
+            in_flight.push(account.mark_in_flight(exact));
+            self.start_submissions(transfers, &sender).await;
+        }
+        Ok(in_flight)
     }
 
     async fn start_submissions(
         &mut self,
         transfers: Vec<(usize, Transfer)>,
-    ) -> mpsc::UnboundedReceiver<(usize, Outcome)> {
+        sender: &OutcomeSender,
+    ) {
         self.has_sent = true;
-        let (sender, receiver) = mpsc::unbounded_channel();
         let needs_path = self.stores_receipts || !self.receipts.is_empty();
         for (index, transfer) in transfers {
             let (sender, signature) = (sender.clone(), transfer.to_ref().get_signature());
@@ -132,7 +158,6 @@ impl PaymentRun<'_> {
                 .start_or_join(&self.log.client, transfer, send_outcome)
                 .await;
         }
-        receiver
     }
 
     fn handle_outcome(

@@ -6,14 +6,13 @@ use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, Outcome};
 use morrow_crypto::PublicKey;
 use morrow_payments::{
-    AccountName, Order, Payer, Payment, PaymentKey, PaymentStatus, Reference, Timestamp,
-    parse_decimal_amount,
+    AccountName, Order, Payer, Payment, PaymentStatus, Reference, Timestamp, parse_decimal_amount,
 };
 use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Memo, Network, Receipt, TransferId};
 use tokio::time::Instant;
 
 use super::{describe_failure, get_status_name};
-use crate::client::key_file::{AccountKey, parse_public_key};
+use crate::client::key_file::{AccountKey, Secret, parse_public_key};
 use crate::client::result::{ReferenceResult, TransferResult, write_receipt_file};
 use crate::output::UsageError;
 
@@ -26,7 +25,8 @@ pub struct TransferArguments {
     /// The paying account of a master key
     #[arg(long, value_name = "NAME", conflicts_with = "id")]
     pub account: Option<AccountName>,
-    /// Instead of --reference: a version 7 UUID that you store yourself. No state file is used
+    /// Instead of --reference: a version 7 UUID that you store yourself. No state file is used. A master
+    /// key and a key in a token refuse it
     #[arg(long, group = "identity")]
     pub id: Option<TransferId>,
     /// The receiver's address, or its public key, which has no checksum
@@ -168,10 +168,12 @@ impl TransferArguments {
         let (network, sender) = (client.get_network(), key.get_public_key());
         key.rotation.check_id(network, id).context("this run sent nothing, and `morrow receipt` shows whether an earlier one has paid the id")?;
         let fields = payment.to_fields(sender, id);
-        let transfer = match key.open_payment_key()? {
-            PaymentKey::Local(key) => fields.sign(network, &key)?,
-            PaymentKey::External(signer) => signer.sign_transfer(network, &fields)?,
-            PaymentKey::Master(_) => bail!("a master key needs --reference instead of --id"),
+        let transfer = match &key.secret {
+            Secret::Local(key) => fields.sign(network, key)?,
+            Secret::Master(_) => bail!("a master key needs --reference instead of --id"),
+            Secret::Token { .. } => bail!(
+                "a key in a token needs --reference instead of --id, because an id that it does not derive stops all of its payments. This run sent nothing, and `morrow receipt` shows whether an earlier one has paid the id"
+            ),
         };
         let outcome = client.submit(transfer).await;
         if let Outcome::Acknowledged(receipt) = &outcome {

@@ -193,7 +193,27 @@ fn token_stops_at_a_transfer_whose_id_it_does_not_derive() {
         account.format_single("r1", 1),
         TransferId::new(get_unix_ms(), &[0; 10]),
     );
-    token.run_json(&command.replace("--reference r1", &format!("--id {id}")));
+    let output = token.run_client(&command.replace("--reference r1", &format!("--id {id}")));
+    assert_failure(&output, 1, "needs --reference instead of --id");
+    // Another program signs with the token.
+    let payment = morrow_payments::Payment {
+        receiver: account.key,
+        amount: 1,
+        currency: "EUR".parse().unwrap(),
+        memo: Vec::new(),
+    };
+    let transfer = payment.to_fields(account.key, id).sign_with(&network.get_network(), |message| {
+        network.write_file("message", message);
+        network.run_script(&format!(
+            "SOFTHSM2_CONF=softhsm.conf pkcs11-tool --module {SOFTHSM_MODULE} --token-label bank --pin 1234 \
+                 --sign --mechanism EDDSA --input-file message --output-file signature"
+        ));
+        morrow_crypto::Signature(network.read_file("signature").try_into().unwrap())
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let outcome =
+        runtime.block_on(async { network.create_client().submit(transfer.unwrap()).await });
+    assert_eq!(outcome.get_name(), "acknowledged");
     let flag = format!("--ignore-unknown-ids {id}");
     assert_failure(&token.run_client(&command), 1, &flag);
     token.run_json(&account.format_command("reconcile", &flag));

@@ -13,6 +13,7 @@ mod records;
 mod recovery;
 mod reruns;
 mod single;
+mod slow_signer;
 pub mod sources;
 
 use std::fs;
