@@ -1,5 +1,6 @@
 //! One member's rules. Its only state is its own earlier messages, which must be in the message set.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -189,8 +190,9 @@ impl Participant {
         message_set: &MessageSet,
         options: &StepOptions,
     ) -> Result<Action, BlockingCondition> {
+        let round = self.get_round(message_set, options);
         let body = (self.deal(message_set))
-            .or_else(|| self.review_dealings(message_set))
+            .or_else(|| self.review_dealings(message_set, round))
             .or_else(|| self.reveal_shares(message_set));
         if let Some(body) = body {
             return Ok(Some((body, Vec::new())));
@@ -198,7 +200,6 @@ impl Participant {
         if let Some(decision) = message_set.get_decision() {
             return self.release_seed_share(message_set, decision);
         }
-        let round = self.get_round(message_set, options);
         if let Some(action) = self.propose_transcript(message_set, round, options) {
             return Ok(Some(action));
         }
@@ -217,7 +218,9 @@ impl Participant {
             .then(|| Body::Dealing(Arc::new(Dealing::generate(&message_set.roster, self.index))))
     }
 
-    fn review_dealings(&self, message_set: &MessageSet) -> Option<Body> {
+    /// Reviews one dealing of each dealer, and those that the member may need. So no dealer can make
+    /// it write a message for each of any number of dealings.
+    fn review_dealings(&self, message_set: &MessageSet, round: Round) -> Option<Body> {
         let complained: BTreeSet<Digest> = (message_set.iter_messages_of(self.index))
             .flat_map(|message| match &message.body {
                 Body::Review(review) => review.complaints.as_slice(),
@@ -225,10 +228,19 @@ impl Participant {
             })
             .map(|complaint| complaint.dealing)
             .collect();
+        let is_reviewed = |digest: &Digest| {
+            message_set.get_acceptors(digest).contains(self.index) || complained.contains(digest)
+        };
+        let mut reviewed_dealers = BTreeSet::from_iter(
+            (message_set.dealings.iter())
+                .filter(|(digest, _)| is_reviewed(digest))
+                .map(|(_, dealing)| dealing.dealer),
+        );
+        let needed = LazyCell::new(|| list_needed_dealings(message_set, round));
         let unreviewed = message_set.dealings.iter().filter(|(digest, dealing)| {
-            !message_set.get_acceptors(digest).contains(self.index)
-                && !complained.contains(digest)
+            !is_reviewed(digest)
                 && dealing.verify().is_ok()
+                && (reviewed_dealers.insert(dealing.dealer) || needed.contains(digest))
         });
         let mut review = Review::default();
         for (&digest, dealing) in unreviewed.take(MAX_ENTRY_COUNT) {
@@ -439,6 +451,21 @@ impl Participant {
         (shares.len() >= message_set.roster.get_quorum())
             .then(|| Zeroizing::new(interpolate_share(&shares, self.index)))
     }
+}
+
+/// Returns the dealings of the decision and of at most two transcripts of each round: the one that a
+/// quorum has approved, and up to `round`, the proposal of a coordinator that has made no other.
+fn list_needed_dealings(message_set: &MessageSet, round: Round) -> BTreeSet<Digest> {
+    let ballots = || message_set.proposals.keys().filter(|it| it.round <= round);
+    let is_only_proposal =
+        |ballot: &&Ballot| ballots().all(|it| it.round != ballot.round || it == *ballot);
+    (ballots().filter(is_only_proposal).copied())
+        .chain(message_set.iter_approved())
+        .chain(message_set.get_decision())
+        .map(|ballot| &message_set.transcripts[&ballot.transcript].transcript)
+        .filter(|transcript| find_dealings(message_set, &transcript.dealings).is_ok())
+        .flat_map(|transcript| transcript.iter_digests())
+        .collect()
 }
 
 /// Verifies the ciphertexts of each member that has not approved `transcript`.

@@ -294,3 +294,24 @@ fn audit_refuses_a_changed_genesis() {
         Err(AuditError::Mismatch { .. })
     ));
 }
+
+#[test]
+fn repeated_dealings_and_proposals_cause_a_bounded_number_of_reviews() {
+    // Member 0 coordinates the first round.
+    let (ceremony, mut message_set) = Ceremony::new(4);
+    let honest_dealing = ceremony.deal_honestly(1);
+    message_set.insert(honest_dealing.clone());
+    for _ in 0..20 {
+        let dealing = ceremony.deal_with_offset(0, &[1], 1);
+        message_set.insert(dealing.clone());
+        ceremony.step_until_idle(&mut message_set, 1..2, StepOptions::default());
+        let (proposal, _) = ceremony.propose(&message_set, 0, &[dealing, honest_dealing.clone()]);
+        message_set.insert(proposal);
+        ceremony.step_until_idle(&mut message_set, 1..2, StepOptions::default());
+    }
+    assert_eq!(count_messages(&message_set, "review"), 1);
+    for round in 0..4 {
+        ceremony.run_round(&mut message_set, 1..4, round);
+    }
+    ceremony.assert_working_key(&message_set, 1..4);
+}
