@@ -22,7 +22,7 @@ pub struct MemberRecord {
 }
 
 /// Where clients reach a validator, and how they authenticate it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ApiEndpoint {
     /// `https://HOST:PORT`, or `http://HOST:PORT` on a network that runs on one machine.
     pub url: String,

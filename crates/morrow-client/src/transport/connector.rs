@@ -3,22 +3,25 @@
 use std::future::ready;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioIo;
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{ClientCredentials, MAX_RESPONSE_BYTES, Node, proto};
 use morrow_types::{ApiEndpoint, MemberId};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio_util::io::InspectWriter;
-use tonic::transport::{Channel, Endpoint, Uri};
+use tonic::transport::{Endpoint, Uri};
 use tower::util::BoxCloneService;
 use tower::{BoxError, ServiceExt};
 
 use super::endpoint::{CONNECT_TIMEOUT, RecordSource, create_endpoint, load_tls_config};
 use super::hedge::run_hedged;
 use super::resolver::Resolver;
+use super::revocable_socket::RevocableSocket;
 use super::server_user::check_server_user;
 use super::{ClientError, FilteredChannel, await_response};
 
@@ -124,26 +127,40 @@ impl Connector {
                 }
                 #[cfg(target_os = "linux")]
                 let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
-                Ok::<_, BoxError>(TokioIo::new(InspectWriter::new(socket, handle_write)))
+                Ok(InspectWriter::new(socket, handle_write))
             }
         };
-        let channel =
-            self.connect_lazily(|it| it.connect_with_connector_lazy(tower::service_fn(connect)));
-        ValidatorClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
+        ValidatorClient::new(self.connect_lazily(connect))
+            .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
     pub(super) fn create_channel(&self) -> FilteredChannel {
-        self.connect_lazily(|it| it.connect_with_connector_lazy(self.create_tcp_connector()))
+        let tcp = self.create_tcp_connector();
+        self.connect_lazily(move |uri| tcp.clone().oneshot(uri).map_ok(TokioIo::into_inner))
     }
 
     /// An unusable record gives a channel whose calls fail with the reason, and that opens no socket.
-    fn connect_lazily(&self, connect: impl FnOnce(&Endpoint) -> Channel) -> FilteredChannel {
+    /// So does the later withdrawal of the record's address or authority.
+    fn connect_lazily<S, F>(
+        &self,
+        open_socket: impl Fn(Uri) -> F + Send + 'static,
+    ) -> FilteredChannel
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        F: Future<Output = Result<S, BoxError>> + Send + 'static,
+    {
         let endpoint = match &self.address {
-            Address::Fixed(endpoint) => Ok(endpoint.clone()),
-            Address::Published(source) => source.create_endpoint().map(Arc::new),
+            Address::Fixed(endpoint) => Ok((endpoint.clone(), None)),
+            Address::Published(source) => (source.create_endpoint())
+                .map(|(endpoint, withdrawal)| (Arc::new(endpoint), Some(withdrawal))),
         };
         FilteredChannel(match endpoint {
-            Ok(endpoint) => connect(&endpoint),
+            Ok((endpoint, withdrawal)) => {
+                let connect = move |uri| {
+                    RevocableSocket::open(open_socket(uri), withdrawal.clone()).map_ok(TokioIo::new)
+                };
+                endpoint.connect_with_connector_lazy(tower::service_fn(connect))
+            }
             Err(error) => {
                 let reason = error.to_string();
                 let refuse =

@@ -1,20 +1,23 @@
 //! Keeps a node list current from the members' signed records.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
-use morrow_api::NodeList;
 use morrow_api::proto::{self, membership_client::MembershipClient};
+use morrow_api::{Node, NodeList};
 use morrow_crypto::PublicKey;
 use morrow_types::{
     ApiEndpoint, Configuration, Document, LogVerifier, MemberId, MemberRecord, Network, Revision,
 };
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{sleep, timeout};
+use tonic::transport::Identity;
 
-use super::endpoint::{RecordSource, load_identity};
+use super::endpoint::{RecordSource, load_identity, matches_record};
+use super::endpoint_cache::EndpointCache;
 use super::epoch_tracker::EpochTracker;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
@@ -31,13 +34,17 @@ pub struct NodeDiscovery {
     state: Mutex<State>,
     has_started: OnceCell<()>,
     member_changes: Arc<Notify>,
+    cache: OnceLock<Arc<EndpointCache>>,
 }
 
 #[derive(Default)]
 struct State {
     /// By admin key.
     revisions: BTreeMap<PublicKey, Revision>,
+    /// The URL is empty if the member has removed the API from its record.
     endpoints: BTreeMap<MemberId, watch::Sender<ApiEndpoint>>,
+    /// The members whose endpoint only the cache has named so far.
+    cached_members: BTreeSet<MemberId>,
     /// The epoch in which each source's records were read, and their digest.
     digests: BTreeMap<Option<MemberId>, (u64, Vec<u8>)>,
     sources: Vec<Connector>,
@@ -56,7 +63,20 @@ impl NodeDiscovery {
             state: Mutex::default(),
             has_started: OnceCell::new(),
             member_changes: Arc::default(),
+            cache: OnceLock::new(),
         })
+    }
+
+    /// Keeps the members' addresses and authorities in the file at `path`, so that a later process
+    /// finds them even if no listed node answers. Call it once, before [`Self::create_connectors`].
+    pub fn open_cache(&self, path: PathBuf) {
+        let cache = EndpointCache::open(path, self.epochs.headers.network.id);
+        let mut state = self.lock_state();
+        for (member, api) in cache.get_endpoints() {
+            state.endpoints.insert(member, watch::Sender::new(api));
+            state.cached_members.insert(member);
+        }
+        self.cache.get_or_init(|| cache.into());
     }
 
     /// Returns the first node of `list` as it is, and every other current member that is listed or
@@ -75,14 +95,25 @@ impl NodeDiscovery {
         let identity = (access.tls.as_ref())
             .map(|tls| load_identity(&tls.certificate, &tls.private_key))
             .transpose()?;
-        (self.has_started.get_or_init(|| self.start_polling(&listed))).await;
+        let start_polling = || {
+            let cached = self.lock_state().list_published_connectors(&identity);
+            self.start_polling([listed.clone(), cached].concat())
+        };
+        self.has_started.get_or_init(start_polling).await;
 
         let mut state = self.lock_state();
+        if self.cache.get().is_none() {
+            state.warn_of_outdated_entries(&list.nodes[1..]);
+        }
         let mut members =
             BTreeMap::from_iter(listed.iter().map(|it| (it.listed_member, it.clone())));
-        for (member, endpoint) in &state.endpoints {
-            let source = RecordSource::new(endpoint.subscribe(), identity.clone());
-            members.insert(Some(*member), Connector::from_record(*member, source));
+        for connector in state.list_published_connectors(&identity) {
+            // A generation can have lost the record, and the operator have listed a later address.
+            let is_obsolete = !state.digests.is_empty()
+                && (connector.listed_member).is_some_and(|it| state.cached_members.contains(&it));
+            if !(is_obsolete && members.contains_key(&connector.listed_member)) {
+                members.insert(connector.listed_member, connector);
+            }
         }
         members.remove(&listed[0].listed_member);
         members.retain(|member, _| !self.has_departed(*member));
@@ -110,22 +141,30 @@ impl NodeDiscovery {
             .is_some_and(|(latest, member)| latest.change.has_departed(member))
     }
 
-    /// Returns the numbers of departed members and of members with an address. Neither ever falls.
+    /// Returns the numbers of departed members and of members with an address.
     fn count_changes(&self) -> (usize, usize) {
         let departed_count = self.epochs.get_latest().map_or(0, |latest| {
             latest.change.next_member_id.as_usize() - latest.change.members.len()
         });
-        (departed_count, self.lock_state().endpoints.len())
+        (departed_count, self.lock_state().list_endpoints().len())
     }
 
-    async fn start_polling(self: &Arc<Self>, listed: &[Connector]) {
-        let calls = (listed.iter()).map(|source| self.clone().query_source(source.clone()));
+    async fn start_polling(self: &Arc<Self>, sources: Vec<Connector>) {
+        let calls = (sources.into_iter()).map(|source| self.clone().query_source(source));
         let mut reason = String::new();
         let result = run_hedged(calls.collect(), |_, error| reason = error.to_string()).await;
         if result.is_none() {
             tracing::warn!(reason, "no listed node gives the member records");
         }
         tokio::spawn(Self::poll_sources(Arc::downgrade(self)));
+    }
+
+    async fn update_cache(&self) {
+        if let Some(cache) = self.cache.get().cloned() {
+            let endpoints = self.lock_state().list_endpoints();
+            // It fails only while the runtime shuts down.
+            let _ = tokio::task::spawn_blocking(move || cache.save_endpoints(endpoints)).await;
+        }
     }
 
     /// Asks the first node and one other in turn, because any one can withhold a record.
@@ -150,6 +189,7 @@ impl NodeDiscovery {
                 tracing::info!("the members of the node list have changed");
                 discovery.member_changes.notify_one();
             }
+            discovery.update_cache().await;
         }
     }
 
@@ -209,10 +249,41 @@ impl State {
             return;
         }
         self.revisions.insert(author, revision);
-        if let Some(api) = record.api {
-            (self.endpoints.entry(member))
-                .or_insert_with(|| watch::Sender::new(api.clone()))
-                .send_replace(api);
+        self.cached_members.remove(&member);
+        let api = record.api.unwrap_or_default();
+        (self.endpoints.entry(member).or_default()).send_replace(api);
+    }
+
+    fn list_endpoints(&self) -> BTreeMap<MemberId, ApiEndpoint> {
+        (self.endpoints.iter())
+            .map(|(member, endpoint)| (*member, endpoint.borrow().clone()))
+            .filter(|(_, api)| !api.url.is_empty())
+            .collect()
+    }
+
+    fn list_published_connectors(&self, identity: &Option<Identity>) -> Vec<Connector> {
+        let create_connector = |member: MemberId| {
+            let source = RecordSource::new(self.endpoints[&member].subscribe(), identity.clone());
+            Connector::from_record(member, source)
+        };
+        self.list_endpoints()
+            .into_keys()
+            .map(create_connector)
+            .collect()
+    }
+
+    /// A record replaces its member's entry, so nothing else shows that the entry no longer works.
+    fn warn_of_outdated_entries(&self, nodes: &[Node]) {
+        let endpoints = self.list_endpoints();
+        let is_outdated = |node: &&Node| {
+            (endpoints.get(&MemberId(node.index.0))).is_some_and(|api| !matches_record(node, api))
+        };
+        let members = Vec::from_iter(nodes.iter().filter(is_outdated).map(|it| it.index.0));
+        if !members.is_empty() {
+            tracing::warn!(
+                ?members,
+                "the listed URLs or authorities of these members differ from their records, so they may be unreachable at a start while the first node is down; `morrow member export` writes current ones"
+            );
         }
     }
 }

@@ -5,11 +5,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use morrow_api::ClientCredentials;
+use futures::FutureExt;
+use morrow_api::{ClientCredentials, Node};
 use morrow_types::{ApiEndpoint, read_pem_text};
 use tokio::sync::watch;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Uri};
 
+use super::revocable_socket::Withdrawal;
 use super::{CALL_TIMEOUT, ClientError, describe_error};
 
 /// For TCP, and again for the TLS handshake. tonic keeps a socket until these end, even after the
@@ -49,7 +51,7 @@ impl RecordSource {
 
     /// A client with a certificate refuses `http`, so no member can direct it to a local port in
     /// the clear.
-    pub fn create_endpoint(&self) -> Result<Endpoint, ClientError> {
+    pub fn create_endpoint(&self) -> Result<(Endpoint, Withdrawal), ClientError> {
         let api = self.get_api();
         let tls = self.identity.clone().map(|identity| {
             ClientTlsConfig::new()
@@ -58,8 +60,30 @@ impl RecordSource {
                 )))
                 .identity(identity)
         });
-        create_endpoint(&api.url, tls.map(|tls| || Ok(tls)))
+        let endpoint = create_endpoint(&api.url, tls.map(|tls| || Ok(tls)))?;
+        let mut records = self.api.clone();
+        let withdrawal = async move {
+            // An added authority, as before a renewal, ends no connection.
+            let is_withdrawn = |later: &ApiEndpoint| {
+                later.url != api.url
+                    || (api.ca_certificates.iter()).any(|it| !later.ca_certificates.contains(it))
+            };
+            if records.wait_for(is_withdrawn).await.is_err() {
+                std::future::pending().await
+            }
+        };
+        Ok((endpoint, withdrawal.boxed().shared()))
     }
+}
+
+/// Returns whether the listed `node` has the URL of `api`, and with TLS one of its authorities.
+pub(super) fn matches_record(node: &Node, api: &ApiEndpoint) -> bool {
+    let has_authority = |tls: &ClientCredentials| {
+        let text = read_pem_text(&tls.ca_certificate).unwrap_or_default();
+        (pem::parse_many(text).into_iter().flatten())
+            .any(|listed| api.ca_certificates.iter().any(|it| it == listed.contents()))
+    };
+    node.url.trim().trim_end_matches('/') == api.url && node.tls.as_ref().is_none_or(has_authority)
 }
 
 /// Returns the PEM text of DER `certificates`.

@@ -78,7 +78,7 @@ impl AccountArguments {
         StateFile::open(&path, key.open_payment_key()?, network, true)
     }
 
-    fn get_state_path(&self) -> PathBuf {
+    pub fn get_state_path(&self) -> PathBuf {
         (self.state.clone()).unwrap_or_else(|| get_state_path(&self.key))
     }
 }

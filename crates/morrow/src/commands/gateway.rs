@@ -83,6 +83,11 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let load_files = async {
         let credentials = arguments.load_credentials()?;
         let key = arguments.account.read_key()?;
+        let cache_path = arguments
+            .account
+            .get_state_path()
+            .with_added_extension("addresses");
+        arguments.connection.get_discovery()?.open_cache(cache_path);
         let connect = async || match arguments.connect_client().await {
             Err(error) if error.is::<NoNodeAnswers>() => Err(Unavailable::wrap_error(error)),
             result => result,

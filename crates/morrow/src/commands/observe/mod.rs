@@ -58,7 +58,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let api_config = arguments.access.create_config()?;
     let (genesis, verifier) = arguments.connection.load_genesis()?;
     let network = genesis.to_network();
-    let member_changes = arguments.connection.get_discovery()?.get_member_changes();
+    let discovery = arguments.connection.get_discovery()?;
+    discovery.open_cache(arguments.data_directory.join("member-addresses"));
+    let member_changes = discovery.get_member_changes();
     crate::allocator::shorten_purge_delay();
     let options = (arguments.history).create_options(arguments.fill_validator.map(ValidatorIndex));
     let arguments = Arc::new(arguments);

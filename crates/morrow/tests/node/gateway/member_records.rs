@@ -54,6 +54,26 @@ fn gateway_that_lists_one_validator_finds_a_joiner_and_a_moved_member() {
 }
 
 #[test]
+fn gateway_starts_from_saved_addresses_while_its_only_listed_validator_is_down() {
+    let mut network = TestNetwork::start(&[]);
+    for id in 0..4 {
+        publish_api(&network, id, &get_api_url(&network, id));
+    }
+    write_own_list(&network);
+    let account = Account::generate(&network, "bank");
+    let mut gateway = GatewayProcess::start(&network, &account, "--nodes own.json");
+    wait_until("the addresses are saved", || {
+        !network
+            .run_script("find . -maxdepth 2 -name '*.addresses'")
+            .is_empty()
+    });
+    gateway.stop(Signal::KILL);
+    network.stop_validator(0, Signal::KILL);
+    let gateway = GatewayProcess::start(&network, &account, "--nodes own.json");
+    gateway.client.pay_until_acknowledged(1..=1);
+}
+
+#[test]
 fn exported_list_omits_a_member_that_claims_the_url_of_another() {
     let mut network = TestNetwork::start(&[]);
     for (id, owner) in [(0, 0), (1, 2), (2, 2), (3, 3)] {
