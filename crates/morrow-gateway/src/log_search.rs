@@ -8,6 +8,7 @@ use anyhow::Context;
 use axum::Json;
 use axum::extract::{RawQuery, State};
 use morrow_client::{ClientError, ReceiptFile};
+use morrow_types::LogHeader;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -41,6 +42,7 @@ pub async fn get_receipt(
         gateway.client.find_receipt_by_sequence(sequence.get()),
     )
     .await?;
+    check_block_access(&gateway, &receipt.certified.header).await?;
     Ok(Json(ReceiptFile::new(
         gateway.client.get_network(),
         &receipt,
@@ -53,9 +55,17 @@ pub async fn get_height(
 ) -> Result<Json<Value>, ApiError> {
     let HeightQuery { timestamp_ms } = parse_query(&query.unwrap_or_default(), "timestamp_ms")?;
     let header = run_search(&gateway, gateway.client.find_header_by_time(timestamp_ms)).await?;
+    check_block_access(&gateway, &header).await?;
     Ok(Json(
         json!({"height": header.height, "timestamp_ms": header.timestamp_ms, "first_sequence": header.first_sequence}),
     ))
+}
+
+/// A search asks the validators, so its result can be later than the block that admitted the request.
+async fn check_block_access(gateway: &Gateway, header: &LogHeader) -> Result<(), ApiError> {
+    gateway
+        .check_token_member(Some(header.view.get_epoch()))
+        .await
 }
 
 /// A search reads blocks, so it counts as a stream.

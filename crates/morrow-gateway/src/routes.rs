@@ -62,7 +62,11 @@ async fn handle_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let authorization = authorize_request(&server, &connection, &request);
+    let header = request.headers().get(AUTHORIZATION);
+    let departure = (server.get_gateway())
+        .check_metrics_token_member(request.uri().path(), header)
+        .await;
+    let authorization = departure.and_then(|()| authorize_request(&server, &connection, &request));
     if request.version() == Version::HTTP_2 && !connection.is_authenticated() {
         connection.record_anonymous_stream();
     }

@@ -1,9 +1,11 @@
 //! Ends the access of a hub whose member has left, although the gateway's own access continues.
 
 use anyhow::Context;
+use axum::http::HeaderValue;
 use morrow_service::health::CHECK_INTERVAL;
 use tokio::time::sleep;
 
+use crate::credentials::Access;
 use crate::error::ErrorCode;
 use crate::{ApiError, Gateway, Server};
 
@@ -26,6 +28,26 @@ impl Gateway {
             ))),
             Err(error) => Err(ErrorCode::Unavailable.with_message(error)),
         }
+    }
+
+    /// Fails if a request for `/metrics` has the token of a member that is known to have left. Unlike
+    /// other paths, this one needs no recent block, because operators read it during an outage.
+    pub(crate) async fn check_metrics_token_member(
+        &self,
+        path: &str,
+        header: Option<&HeaderValue>,
+    ) -> Result<(), ApiError> {
+        let header = header.map(HeaderValue::as_bytes).unwrap_or_default();
+        if path == "/metrics"
+            && matches!(self.credentials.check_access(path, header), Access::Granted(grant) if grant.can_pay)
+            && let Err(error) = self
+                .check_token_member(self.get_followed_epoch().or(Some(0)))
+                .await
+            && error.code == ErrorCode::Unauthorized
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 }
 

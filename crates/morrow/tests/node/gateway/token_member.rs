@@ -47,7 +47,12 @@ fn hub_of_a_removed_member_reads_no_later_block() {
 
     removed.stop(Signal::TERM);
     let removed = GatewayProcess::start(&network, &accounts[1], "--token-member 3");
-    for line in ["GET /v1/blocks?from_height=1", LOOKUP, PAYMENT] {
+    for line in [
+        "GET /v1/blocks?from_height=1",
+        "GET /metrics",
+        LOOKUP,
+        PAYMENT,
+    ] {
         (removed.client).assert_error(line, &format_payment(1), 401, "member 3, which has left");
     }
 }
