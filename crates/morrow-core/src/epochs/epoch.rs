@@ -42,7 +42,7 @@ pub(super) struct Epoch {
     pub next_epochs: Vec<NextEpoch>,
     /// The members that the handover removed, while they may still connect.
     pub departed: Vec<Sender>,
-    /// The peers that have sent this member's removal, which each may do once without a request.
+    /// The peers that have sent this member's removal or a later epoch, which each may do once without a request.
     pub removal_senders: BTreeSet<MemberId>,
     /// The members that have sent a message of this epoch.
     pub confirmed_members: ValidatorSet,

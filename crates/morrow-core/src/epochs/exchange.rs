@@ -168,11 +168,12 @@ impl EpochManager {
         }
     }
 
-    /// A member that its peers refuse cannot ask them, and gets their notices from the driver.
-    /// Returns whether `handover` is the first notice of `from`.
+    /// A member that its peers refuse, or that knows none of their identities, cannot ask them,
+    /// and gets their notices from the driver. Returns whether `handover` is the first notice of `from`.
     fn add_departure_notice(&mut self, from: Sender, handover: &Handover) -> bool {
         let epoch = &mut self.epoch;
-        (handover.configuration.change).has_departed(self.setup.member)
+        ((handover.configuration.change).has_departed(self.setup.member)
+            || handover.get_epoch() > epoch.network.get_epoch())
             && epoch.configuration.change.find_index(from.member).is_some()
             && epoch.removal_senders.insert(from.member)
     }

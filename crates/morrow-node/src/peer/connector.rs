@@ -26,6 +26,7 @@ use crate::listener::{HANDSHAKE_TIMEOUT, accept_connections};
 use crate::metrics::{Metrics, RelayMetrics};
 
 /// The backoff for a peer that completes TLS and then refuses or closes the connection.
+const NOTICE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After two failures of a direct bulk link within this time, a tunnel is tried first.
@@ -109,6 +110,7 @@ impl Connector {
             roster.wait_until_admitted(peer, true).await;
             tokio::select! {
                 () = self.maintain_peer(peer, names) => {}
+                () = self.poll_notices(peer, names) => {}
                 () = self.authenticate_address(peer, names) => {}
                 () = self.maintain_tunnel(peer, Channel::Control) => {}
                 () = self.maintain_tunnel(peer, Channel::Bulk) => {}
@@ -202,6 +204,14 @@ impl Connector {
         let started_at = Instant::now();
         let handshake = self.handshaker.open_channel(stream, peer, channel, route);
         self.attach(self.apply_timeout(handshake).await?, started_at)
+    }
+
+    /// A peer with an unknown identity never gets as far as a link, whose failure also asks for a notice.
+    async fn poll_notices(&self, peer: MemberId, names: &[String]) {
+        loop {
+            sleep(NOTICE_POLL_INTERVAL).await;
+            self.request_departure_notice(peer, names).await;
+        }
     }
 
     async fn request_departure_notice(&self, peer: MemberId, names: &[String]) {

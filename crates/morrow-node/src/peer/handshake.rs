@@ -132,6 +132,12 @@ impl Handshaker {
         let result = TlsConnector::from(Arc::new(config))
             .connect(name, socket)
             .await;
+        // The peer's epoch and this one share no identity of that member, as if it had refused.
+        if matches!(purpose, Purpose::Link(Route::Direct))
+            && result.as_ref().is_err_and(is_unknown_identity)
+        {
+            self.roster.record_dial(peer, false);
+        }
         let stream = result.map_err(describe_tls_error)?.into();
         let (actual, _) = self.identify_peer(&stream)?;
         ensure!(actual == peer, "the address belongs to validator {actual}");
@@ -188,7 +194,7 @@ impl Handshaker {
         let departed = IdentityHint::Departed.find_key(&start.client_hello());
         if let Some((departures, identity)) = self.departures.as_ref().zip(departed) {
             departures.send_notice(start, identity).await?;
-            bail!("the peer has left the network, and was sent the handover that removed it");
+            bail!("the peer has missed a change, and was sent its handover");
         }
         let expected = IdentityHint::Listener.find_key(&start.client_hello());
         let purpose = Purpose::from_hello(&start.client_hello());
@@ -329,9 +335,17 @@ async fn read_hello(stream: &mut TlsStream<TcpStream>) -> Result<Hello> {
     borsh::from_slice(&bytes).context("the peer's hello message is malformed")
 }
 
+fn get_tls_error(error: &std::io::Error) -> Option<&rustls::Error> {
+    error.get_ref()?.downcast_ref()
+}
+
+fn is_unknown_identity(error: &std::io::Error) -> bool {
+    get_tls_error(error) == Some(&rustls::CertificateError::UnknownIssuer.into())
+}
+
 fn describe_tls_error(error: std::io::Error) -> anyhow::Error {
-    match error.get_ref().and_then(|source| source.downcast_ref()) {
-        Some(rustls::Error::InvalidCertificate(rustls::CertificateError::UnknownIssuer)) => {
+    match get_tls_error(&error) {
+        _ if is_unknown_identity(&error) => {
             anyhow!(
                 "the peer's identity is not a member's: it has left, has not joined yet, or belongs to another network"
             )

@@ -56,10 +56,23 @@ pub fn create_configs(
     identity: &SigningKey,
     members: &[PublicKey],
 ) -> Result<(ClientConfig, ServerConfig)> {
+    create_configs_for(identity, Some(members.to_vec()))
+}
+
+/// Returns the configuration with which `identity` dials a listener that has any key. Whatever that
+/// listener sends must carry its own proof.
+pub fn create_unpinned_config(identity: &SigningKey) -> Result<ClientConfig> {
+    Ok(create_configs_for(identity, None)?.0)
+}
+
+fn create_configs_for(
+    identity: &SigningKey,
+    members: Option<Vec<PublicKey>>,
+) -> Result<(ClientConfig, ServerConfig)> {
     let provider = Arc::new(create_provider());
     let key = Arc::new(create_certified_key(identity)?);
     let verifier = Arc::new(MemberVerifier {
-        members: members.to_vec(),
+        members,
         provider: provider.clone(),
     });
 
@@ -106,14 +119,22 @@ fn create_certified_key(identity: &SigningKey) -> Result<CertifiedKey> {
 
 #[derive(Debug)]
 struct MemberVerifier {
-    members: Vec<PublicKey>,
+    /// `None` accepts every key.
+    members: Option<Vec<PublicKey>>,
     provider: Arc<CryptoProvider>,
 }
 
 impl MemberVerifier {
     fn check_member(&self, key: &CertificateDer<'_>) -> Result<(), Error> {
         match decode_identity(key) {
-            Some(identity) if self.members.contains(&identity) => Ok(()),
+            Some(identity)
+                if self
+                    .members
+                    .as_ref()
+                    .is_none_or(|it| it.contains(&identity)) =>
+            {
+                Ok(())
+            }
             _ => Err(CertificateError::UnknownIssuer.into()),
         }
     }

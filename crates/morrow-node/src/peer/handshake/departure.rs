@@ -2,6 +2,8 @@
 //!
 //! A departed identity is never admitted to the peer protocol. It can open a connection of another
 //! kind, from which nothing is read, and on which it gets only the handover that removed it.
+//! A current member gets the latest handover in the same way, because after a long absence it may
+//! know no identity of its peers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +21,7 @@ use tokio_rustls::{StartHandshake, TlsConnector};
 use crate::Setup;
 use crate::driver::InputSender;
 use crate::lock::Mutex;
-use crate::peer::tls::{IdentityHint, create_configs};
+use crate::peer::tls::{IdentityHint, create_configs, create_unpinned_config};
 use crate::snapshot::SnapshotCell;
 
 /// A handover for 300 members has less than a tenth of this.
@@ -47,14 +49,16 @@ impl DepartureNotices {
         }
     }
 
-    /// Sends the handover that removed `identity`, if the dialer proves that it holds that key.
+    /// Sends the handover that removed `identity`, or the latest one to a current member, if the
+    /// dialer proves that it holds that key.
     pub async fn send_notice(
         &self,
         start: StartHandshake<TcpStream>,
         identity: PublicKey,
     ) -> Result<()> {
-        let (member, handover) =
-            (self.find_removal(identity)).context("the peer is not a departed member")?;
+        let (member, handover) = (self.find_removal(identity))
+            .or_else(|| self.find_latest_handover(identity))
+            .context("no handover concerns the peer's identity")?;
         let own_identity = self.setup.keyring.roster.get_listener_identity();
         let (_, config) = create_configs(&own_identity, &[identity])?;
         let mut stream = start.into_stream(Arc::new(config)).await?;
@@ -66,7 +70,7 @@ impl DepartureNotices {
         Ok(stream.shutdown().await?)
     }
 
-    /// Asks `peer` for a notice, and leaves the network if its certificate proves the removal.
+    /// Asks `peer` for a notice, and adopts it if its certificate proves a later epoch or the removal.
     pub async fn request_notice(&self, peer: MemberId, address: &str) -> Result<()> {
         let Setup {
             keyring,
@@ -80,7 +84,7 @@ impl DepartureNotices {
             return Ok(());
         };
         let identity = keyring.roster.choose_dialer_identity(peer);
-        let (mut config, _) = create_configs(&identity, &[sender.identity])?;
+        let mut config = create_unpinned_config(&identity)?;
         IdentityHint::Departed.insert_key(&mut config, identity.public_key());
         let socket = TcpStream::connect(address).await?;
         let name = socket.peer_addr()?.ip().into();
@@ -90,13 +94,19 @@ impl DepartureNotices {
             .read_to_end(&mut bytes)
             .await?;
         let handover: Arc<Handover> = borsh::from_slice(&bytes)?;
-        LogVerifier::clone(log_verifier).add_handover(&handover)?;
+        // The machine verifies only one notice in the name of `peer`, and anyone may have sent this one.
+        let verifier = LogVerifier::clone(log_verifier);
+        verifier.add_handover(&handover)?;
         ensure!(
-            handover.configuration.change.has_departed(keyring.member)
-                && handover.get_epoch() >= current.change.epoch,
-            "the handover does not remove this member"
+            verifier.has_complete_links(&handover),
+            "the handover lacks key links"
         );
-        if !self.has_notice.swap(true, Ordering::Relaxed) {
+        let has_departed = handover.configuration.change.has_departed(keyring.member);
+        ensure!(
+            handover.get_epoch() >= current.change.epoch + u64::from(!has_departed),
+            "the handover neither removes this member nor starts a later epoch"
+        );
+        if has_departed && !self.has_notice.swap(true, Ordering::Relaxed) {
             let (keyring, configuration) = (keyring.clone(), handover.configuration.clone());
             tokio::spawn(async move {
                 // The machine first syncs the handover, so that a restart needs no share.
@@ -128,6 +138,14 @@ impl DepartureNotices {
             .find(|handover| handover.configuration.change.has_departed(member.id))?;
         (snapshot.status.durable_height > handover.certified.header.height)
             .then(|| (member.id, handover.clone()))
+    }
+
+    /// Returns the current member that has `identity`, and the latest handover.
+    fn find_latest_handover(&self, identity: PublicKey) -> Option<(MemberId, Arc<Handover>)> {
+        let membership = &self.snapshot.get().membership;
+        let mut members = membership.configuration.change.members.iter();
+        let member = members.find(|member| member.identity == identity)?;
+        Some((member.id, membership.handovers.last()?.clone()))
     }
 
     fn reserve_notice(&self, member: MemberId) -> bool {
