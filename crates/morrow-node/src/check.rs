@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_types::KeyOrigin;
 
 use crate::api::Authenticator;
-use crate::descriptors::{check_client_count, reserve_descriptors};
+use crate::descriptors::reserve_validator_descriptors;
 use crate::storage::check_id_directory;
 use crate::timeline::check_timeline_file;
 use crate::{Config, RemoteStore, Setup};
@@ -19,8 +19,7 @@ pub fn check_setup(setup: &Setup) -> Result<()> {
 
 /// Like [`check_setup`], and accepts a key directory in which no key could be replaced.
 pub(crate) fn check_voting_setup(setup: &Setup) -> Result<()> {
-    reserve_descriptors(setup.keyring.roster.count_validators())?;
-    check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
+    reserve_validator_descriptors(&setup.config.api, setup.keyring.roster.count_validators())?;
     setup.keyring.check_files()?;
     check_id_directory(&setup.config)?;
     check_listeners(&setup.config)?;

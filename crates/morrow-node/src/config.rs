@@ -254,7 +254,7 @@ impl Config {
                     path.display()
                 );
             }
-            let (count, max_count) = (tls.clients.len(), Ticket::MAX_CLIENT_COUNT);
+            let (count, max_count) = (tls.clients.len(), Ticket::MAX_LISTED_CLIENT_COUNT);
             ensure!(
                 (1..=max_count).contains(&count),
                 "api.tls.clients has {count} entries, expected 1 to {max_count}"

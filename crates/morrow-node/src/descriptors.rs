@@ -26,13 +26,30 @@ pub fn reserve_descriptors(validator_count: usize) -> Result<()> {
     check_limit(raise_descriptor_limit()?, validator_count, 1)
 }
 
-/// Fails unless the limit guarantees connections to each client of `config`.
+/// Raises the soft limit to the hard one, and applies [`check_validator_client_count`].
+pub fn reserve_validator_descriptors(config: &ApiConfig, validator_count: usize) -> Result<()> {
+    raise_descriptor_limit()?;
+    check_validator_client_count(config, validator_count)
+}
+
+/// Fails unless the limit guarantees connections to each client of `config`, and to the clients in
+/// each member's record. It counts every member, so that no publication can prevent a start.
+pub fn check_validator_client_count(config: &ApiConfig, validator_count: usize) -> Result<()> {
+    let client_count = count_clients_with_records(config, validator_count);
+    check_limit(get_descriptor_limit(), validator_count, client_count)
+}
+
+/// Like [`check_validator_client_count`], for an observer, which admits no client of a record.
 pub fn check_client_count(config: &ApiConfig, validator_count: usize) -> Result<()> {
     check_limit(
         get_descriptor_limit(),
         validator_count,
         count_clients(config),
     )
+}
+
+fn count_clients_with_records(config: &ApiConfig, validator_count: usize) -> usize {
+    count_clients(config) + config.tls.as_ref().map_or(0, |_| validator_count)
 }
 
 pub fn count_clients(config: &ApiConfig) -> usize {
@@ -101,6 +118,22 @@ mod tests {
         let error = check_limit(1024, 150, 1).unwrap_err().to_string();
         assert!(error.contains("at least 2159;"), "{error}");
         assert!(check_limit(2159, 150, 1).is_ok());
+    }
+
+    #[test]
+    fn lowest_limit_with_tls_guarantees_connections_after_every_member_has_published() {
+        let config = ApiConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            allowed_user_ids: None,
+            tls: Some(crate::ApiTlsConfig {
+                certificate: "api.pem".into(),
+                private_key: "api.key".into(),
+                clients: vec!["client.pem".into()],
+                client_members: Default::default(),
+            }),
+        };
+        let limit = find_sufficient_limit(0, 150, count_clients_with_records(&config, 150));
+        assert_eq!(count_client_connections(limit.unwrap(), 150) / 2 / 151, 2);
     }
 
     #[test]

@@ -60,6 +60,8 @@ fn limits_page_is_current() {
     let client_rows = api::limits_page::render_rows();
     let peer_rows = peer::limits_page::render_rows();
     let descriptor_count = find_sufficient_limit(0, VALIDATOR_COUNT, 1).unwrap();
+    let tls_descriptor_count =
+        find_sufficient_limit(0, VALIDATOR_COUNT, VALIDATOR_COUNT + 1).unwrap();
     let (http_timeout, http_size) = (http::REQUEST_TIMEOUT, format_bytes(http::MAX_REQUEST_BYTES));
     let page = format!(
         "\
@@ -96,7 +98,8 @@ the default parameters. Smaller networks have larger queues and rates.
 ## Open files
 
 A validator raises its limit on open files to the hard limit, and reserves descriptors for storage and peers. Clients share the rest, and half
-of that is guaranteed in equal parts. With {VALIDATOR_COUNT} validators, it refuses to start below a limit of {descriptor_count}, or more with many clients.
+of that is guaranteed in equal parts. With {VALIDATOR_COUNT} validators, it refuses to start below a limit of {descriptor_count}.
+With `api.tls`, each member and each file counts as a client, so it needs {tls_descriptor_count} with one file.
 A low limit also reduces unauthenticated connections and tunnels. The systemd unit sets a sufficient one.
 "
     );

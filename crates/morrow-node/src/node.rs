@@ -25,7 +25,7 @@ use self::starter::Starter;
 use crate::api::Authenticator;
 use crate::archive::OpenArchive;
 use crate::check::check_retention_choice;
-use crate::descriptors::{check_client_count, reserve_descriptors};
+use crate::descriptors::reserve_validator_descriptors;
 use crate::metrics::Metrics;
 use crate::peer::Wakeup;
 use crate::reload::Reloader;
@@ -54,8 +54,7 @@ pub async fn run_node(
     run_changes: fn(&LocalValidator) -> !,
 ) -> Result<Option<Release>> {
     let mut stop_signal = pin!(stop_signal);
-    reserve_descriptors(setup.keyring.roster.count_validators())?;
-    check_client_count(&setup.config.api, setup.keyring.roster.count_validators())?;
+    reserve_validator_descriptors(&setup.config.api, setup.keyring.roster.count_validators())?;
     let authenticator = Authenticator::new(setup)?;
     check_retention_choice(setup)?;
     let (listeners, guard, opened, archive) = tokio::select! {

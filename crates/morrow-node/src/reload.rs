@@ -6,7 +6,7 @@ use anyhow::Result;
 use prometheus::IntGauge;
 
 use crate::api::Authenticator;
-use crate::descriptors::{check_client_count, count_clients};
+use crate::descriptors::{check_validator_client_count, count_clients};
 use crate::peer::PeerAddresses;
 use crate::{Config, Setup};
 
@@ -41,7 +41,10 @@ impl Reloader {
         applied.check_address_count(self.setup.network.validator_count)?;
         // Members that joined since the start must not block the removal of a client.
         if count_clients(&applied.api) > count_clients(&self.setup.config.api) {
-            check_client_count(&applied.api, self.setup.keyring.roster.count_validators())?;
+            check_validator_client_count(
+                &applied.api,
+                self.setup.keyring.roster.count_validators(),
+            )?;
         }
         self.authenticator.reload_policy(&applied.api)?;
         self.peer_addresses.update_all(&applied.peer.addresses);

@@ -29,7 +29,7 @@ impl Submission {
 
 /// The submissions of one client, of which there is at least one.
 struct ClientQueue {
-    client: u8,
+    client: u16,
     is_own_bank: bool,
     submissions: VecDeque<Submission>,
     byte_count: usize,

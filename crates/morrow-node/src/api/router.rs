@@ -85,7 +85,7 @@ impl Router {
         (router, ReplySender(sender))
     }
 
-    /// Returns an id that was not used in the last 2^36 sessions, so that a late reply cannot
+    /// Returns an id that was not used in the last 2^34 sessions, so that a late reply cannot
     /// reach another session.
     pub fn add_session(&self, client_index: usize, events: UnboundedSender<SessionEvent>) -> u64 {
         let mut sessions = self.sessions.lock();

@@ -226,3 +226,32 @@ impl ClientCertVerifier for ListedClients {
         self.algorithms.supported_schemes()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_member_gets_an_index_beside_the_most_client_files() {
+        let create_file = |_| {
+            Some(CertificateFile {
+                path: PathBuf::new(),
+                certificates: Vec::new(),
+            })
+        };
+        let clients = ListedClients {
+            files: (0..Ticket::MAX_LISTED_CLIENT_COUNT)
+                .map(create_file)
+                .collect(),
+            records: Mutex::default(),
+            algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
+        };
+        let member_count = morrow_types::MAX_VALIDATORS;
+        clients.set_member_clients(
+            &(0..member_count)
+                .map(|id| (MemberId(id as u16), Arc::default()))
+                .collect(),
+        );
+        assert_eq!(clients.records.lock().len(), member_count);
+    }
+}

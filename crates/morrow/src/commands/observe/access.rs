@@ -60,7 +60,7 @@ impl AccessArguments {
                 "--listen {listen} is not a loopback address, so --server-certificate is required"
             ))
         );
-        let (client_count, max_count) = (self.allow_client.len(), Ticket::MAX_CLIENT_COUNT);
+        let (client_count, max_count) = (self.allow_client.len(), Ticket::MAX_LISTED_CLIENT_COUNT);
         ensure!(
             client_count <= max_count,
             UsageError(format!(
