@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::{Digest, PublicKey};
 use morrow_node::{
-    DocumentSet, PublishedChange, check_record_certificates, read_record_certificates,
+    DocumentSet, PublishedChange, check_record_certificates, read_record_authorities,
+    read_record_certificates,
 };
 use morrow_types::{ApiEndpoint, Document, EpochMember, MemberRecord, Topic, encode};
 
@@ -252,7 +253,7 @@ impl RecordRequest {
             let api = (record.api.as_mut()).ok_or(InvalidArgument(
                 "--ca-certificate requires --api-url".into(),
             ))?;
-            api.ca_certificates = read_record_certificates(paths)?;
+            api.ca_certificates = read_record_authorities(paths)?;
         }
         if let Some(paths) = &self.client_paths {
             record.client_certificates = read_record_certificates(paths)?;

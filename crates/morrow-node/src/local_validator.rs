@@ -7,10 +7,11 @@ use morrow_core::{Input, Sender};
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_types::{Document, Envelope, MemberId, Message, Package};
 
-use crate::Setup;
+use crate::api::Authenticator;
 use crate::documents::{DocumentSet, DocumentStore};
 use crate::driver::InputSender;
 use crate::snapshot::SnapshotCell;
+use crate::{ApiConfig, Setup};
 
 /// A handle to the validator of this process.
 pub struct LocalValidator {
@@ -18,12 +19,18 @@ pub struct LocalValidator {
     pub(crate) store: Arc<DocumentStore>,
     pub(crate) snapshot: SnapshotCell,
     pub(crate) inputs: InputSender,
+    pub(crate) authenticator: Authenticator,
 }
 
 impl LocalValidator {
     /// Returns the files with which the validator has started.
     pub fn get_setup(&self) -> &Setup {
         &self.setup
+    }
+
+    /// Returns the `[api]` settings that the validator enforces, which its file may no longer have.
+    pub fn get_api_config(&self) -> ApiConfig {
+        self.authenticator.get_loaded_config()
     }
 
     /// Returns the member id.

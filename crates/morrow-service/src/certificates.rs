@@ -9,7 +9,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use x509_cert::der::oid::db::rfc4519::ORGANIZATIONAL_UNIT_NAME;
-use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
+use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader, Tag, Tagged};
 use x509_cert::ext::pkix::BasicConstraints;
 use x509_cert::{TbsCertificate, Version};
 
@@ -19,6 +19,10 @@ const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
 const REFUSAL_WARNING: &str =
     "a client has refused the server certificate, and an issuer is outside its validity period";
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+/// The parser sorts each `SET OF` in quadratic time. A real one has one attribute, or rarely a few.
+const MAX_SET_ATTRIBUTES: usize = 16;
+/// The sequences around a `SET OF`: the certificate, its signed part, and a name.
+const NAME_DEPTH: usize = 3;
 
 /// An X.509 certificate.
 #[derive(Debug)]
@@ -72,6 +76,13 @@ impl CertificateLog {
 
 impl Certificate {
     fn parse(der: CertificateDer<'static>) -> Result<Self> {
+        let attribute_count = count_largest_set(&der, NAME_DEPTH)
+            .ok()
+            .context("it is not X.509")?;
+        ensure!(
+            attribute_count <= MAX_SET_ATTRIBUTES,
+            "one part of its subject or issuer has {attribute_count} attributes, above the limit of {MAX_SET_ATTRIBUTES}"
+        );
         let parsed = x509_cert::Certificate::from_der(&der).ok();
         let parsed = parsed.context("it is not X.509")?;
         Ok(Self {
@@ -276,6 +287,20 @@ impl CertificateReport {
         report
     }
 
+    /// Adds the client certificates of a member record. Each counts alone, because a client can still
+    /// use an old one that the record lists beside its renewal.
+    pub fn add_record_clients(&mut self, certificates: &[Certificate]) {
+        let now = UnixTime::now();
+        for (number, certificate) in (1..).zip(certificates) {
+            let name = format!(
+                "{number} of the member record ({})",
+                certificate.format_subject()
+            );
+            self.client_validities.push(certificate.is_valid(now));
+            self.add_file("client", name.as_ref(), certificate, now);
+        }
+    }
+
     /// Returns why no client can connect, if that is so.
     pub fn get_server_problem(&self) -> Option<&'static str> {
         (!self.is_server_valid).then_some("the API certificate is outside its validity period")
@@ -297,7 +322,29 @@ impl CertificateReport {
     }
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
+/// Returns the most elements of any set in the DER `values`, within up to `depth` sequences.
+fn count_largest_set(values: &[u8], depth: usize) -> x509_cert::der::Result<usize> {
+    let mut count = 0;
+    for value in split_values(values)? {
+        count = count.max(match value.tag() {
+            Tag::Set => split_values(value.value())?.len(),
+            Tag::Sequence if depth > 0 => count_largest_set(value.value(), depth - 1)?,
+            _ => 0,
+        });
+    }
+    Ok(count)
+}
+
+fn split_values(bytes: &[u8]) -> x509_cert::der::Result<Vec<AnyRef<'_>>> {
+    let (mut reader, mut values) = (SliceReader::new(bytes)?, Vec::new());
+    while !reader.is_finished() {
+        values.push(reader.decode()?);
+    }
+    Ok(values)
+}
+
+/// Reads every certificate of a PEM file, which must have one.
+pub fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
     let text = read_pem_text(path)?;
     let sections = (1..).zip(CertificateDer::pem_slice_iter(text.as_bytes()));
     let certificates = sections.map(|(number, der): (usize, _)| {
@@ -325,4 +372,34 @@ fn check_version(path: &Path, certificate: &Certificate) -> Result<()> {
         certificate.fields.version as u8 + 1
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_set_of_attributes_is_refused_before_it_is_sorted() {
+        let issued = rcgen::generate_simple_self_signed(["client".to_owned()]).unwrap();
+        let mut certificate = x509_cert::Certificate::from_der(issued.cert.der()).unwrap();
+        for (count, is_accepted) in [(MAX_SET_ATTRIBUTES, true), (MAX_SET_ATTRIBUTES + 1, false)] {
+            let attributes = Vec::from_iter((0..count).map(|index| format!("CN={index}")));
+            certificate.tbs_certificate.issuer = attributes.join("+").parse().unwrap();
+            let result = Certificate::from_der(&certificate.to_der().unwrap());
+            assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+        }
+    }
+
+    #[test]
+    fn each_recorded_certificate_gets_its_own_warning() {
+        let certificates = [1990, 4000].map(|year| {
+            let mut parameters = rcgen::CertificateParams::default();
+            parameters.not_after = rcgen::date_time_ymd(year, 1, 1);
+            let issued = parameters.self_signed(&rcgen::KeyPair::generate().unwrap());
+            Certificate::from_der(issued.unwrap().der()).unwrap()
+        });
+        let mut report = CertificateReport::new(None, std::iter::empty());
+        report.add_record_clients(&certificates);
+        assert_eq!((report.expiry_times.len(), report.warnings.len()), (2, 1));
+    }
 }

@@ -57,7 +57,12 @@ pub struct Package {
 impl Configuration {
     /// Returns the bytes that a member signs once its validator has its share.
     pub fn get_readiness_message(&self) -> Vec<u8> {
-        encode(&("morrow/v1/readiness", self.compute_digest()))
+        Self::encode_readiness_message(self.compute_digest())
+    }
+
+    /// Like [`Self::get_readiness_message`], for the configuration with `digest`.
+    pub fn encode_readiness_message(digest: Digest) -> Vec<u8> {
+        encode(&("morrow/v1/readiness", digest))
     }
 
     /// Returns the bytes that a member's admin key signs to let this configuration activate

@@ -24,6 +24,17 @@ pub fn compute_confirmation_code(card: &ChangeCard) -> String {
 /// Fails unless each of `codes` matches a card, and each card that its member's current admin key
 /// has not signed has a code.
 pub(super) fn check_confirmation_codes(proposed: &ProposedChange, codes: &[String]) -> Result<()> {
+    // A code covers the card's id and name, but the proposer chooses who gets the card's keys.
+    for next in &proposed.change.members {
+        let current_id = (proposed.current.change.find_member(next.id)).map(|it| it.id);
+        if let Some(card) = proposed.find_card(next.id) {
+            ensure!(
+                card.member == current_id && card.keys.name == next.name,
+                "the card that the change gives to {} was written for another member or name; nothing was signed",
+                format_members(&[next])
+            );
+        }
+    }
     let mut unmatched = Vec::from_iter(codes.iter().map(|code| code.trim().to_ascii_lowercase()));
     let is_unconfirmed = |next: &&EpochMember| {
         let (expected, count) = (

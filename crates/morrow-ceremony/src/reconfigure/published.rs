@@ -272,13 +272,13 @@ impl<'a> PendingChange<'a> {
         let progress = self
             .documents
             .read_documents(|set| set.list_progress(self.digest));
-        let unready = Vec::from_iter(
-            next.members
-                .iter()
-                .filter(|it| progress.get(&it.id).is_none_or(|it| it.readiness.is_none())),
-        );
         let (missing_approvals, configuration) =
             (self.list_missing_approvals(), self.find_configuration());
+        let is_ready = |member: &EpochMember| {
+            (progress.get(&member.id).and_then(|it| it.readiness))
+                .is_some_and(|it| configuration.is_none_or(|expected| expected == it.configuration))
+        };
+        let unready = Vec::from_iter(next.members.iter().filter(|it| !is_ready(it)));
         let unprepared = configuration
             .map(|it| query_unprepared_members(self.documents.network, next, it))
             .transpose()?
@@ -293,9 +293,13 @@ impl<'a> PendingChange<'a> {
         };
         let mut lines = vec![self.describe(), self.describe_approvals()];
         lines.extend(unready.iter().filter(|_| is_approved).map(|member| {
-            let description = progress
-                .get(&member.id)
-                .map_or("silent, or not approved by its admin", |it| &it.description);
+            let description = match progress.get(&member.id) {
+                None => "silent, or not approved by its admin",
+                Some(it) if it.readiness.is_some() => {
+                    "it has signed for another configuration than the others"
+                }
+                Some(it) => &it.description,
+            };
             format!(
                 "{} is not ready: {}",
                 format_member(member),

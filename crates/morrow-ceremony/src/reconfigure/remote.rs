@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_api::proto::ListRecordHoldersRequest;
 use morrow_client::get_unix_ms;
 use morrow_crypto::PublicKey;
-use morrow_node::{DocumentScope, DocumentSet};
+use morrow_node::{ApiConfig, DocumentScope, DocumentSet};
 use morrow_types::{Document, MemberId, Topic};
 use rand::seq::IndexedRandom;
 
@@ -30,6 +30,11 @@ pub(crate) trait DocumentAccess {
     /// Returns once a validator has synced `document`.
     fn publish_document(&self, document: Document) -> Result<()>;
 
+    /// Returns the `[api]` settings that the member's validator has loaded, if this is that process.
+    fn get_loaded_api_config(&self) -> Option<ApiConfig> {
+        None
+    }
+
     /// Returns the time in milliseconds, so that a version also exceeds those that are not known here.
     fn choose_version(&self, topic: Topic, author: PublicKey) -> u64 {
         let held = self.read_documents(|set| set.find_document(topic, author).map(|it| it.version));
@@ -47,32 +52,23 @@ pub struct RemoteDocuments<'a> {
 impl<'a> RemoteDocuments<'a> {
     /// Fetches the current configuration, and every document but the messages of key ceremonies.
     pub fn fetch(network: &'a RunningNetwork) -> Result<Self> {
-        let handover = network.fetch_handover()?;
-        let current = get_configuration(&network.genesis, handover.as_deref());
-        // A generation has no handover until a quorum has started it.
-        let generation = network.genesis.get_latest_generation();
-        let start_ms = (handover.map(|it| it.certified.header.timestamp_ms))
-            .max(generation.map(|it| it.min_timestamp_ms));
-        let scope = DocumentScope::new(current.clone(), |epoch| match epoch {
-            _ if epoch == current.change.epoch => Some(current.clone()),
-            0 => Some(get_configuration(&network.genesis, None)),
-            _ => Some(
-                network
-                    .fetch_handovers(Some(epoch))
-                    .ok()?
-                    .pop()?
-                    .configuration
-                    .clone(),
-            ),
-        });
         let documents = Self {
             network,
-            set: DocumentSet::new(scope.with_start_ms(start_ms.unwrap_or(0))).into(),
+            set: DocumentSet::new(fetch_scope(network)?).into(),
         };
         documents.fetch_updates(false).context(
             "cannot fetch the published documents; validators before release 0.5.0 have none, and their changes need --channel",
         )?;
         Ok(documents)
+    }
+
+    /// Moves on to the latest epoch that a validator proves, which drops the superseded changes.
+    pub(super) fn update_scope(&self) -> Result<()> {
+        let (scope, mut set) = (fetch_scope(self.network)?, self.set.borrow_mut());
+        if scope.get_current().change.epoch > set.get_scope().get_current().change.epoch {
+            set.set_scope(scope);
+        }
+        Ok(())
     }
 
     /// Asks every validator once, and then those that still have news, until none has any.
@@ -190,6 +186,28 @@ impl<'a> RemoteDocuments<'a> {
         self.publish_document(document)?;
         describe_success().map(SigningOutcome::Signed)
     }
+}
+
+fn fetch_scope(network: &RunningNetwork) -> Result<DocumentScope> {
+    let handover = network.fetch_handover()?;
+    let current = get_configuration(&network.genesis, handover.as_deref());
+    // A generation has no handover until a quorum has started it.
+    let generation = network.genesis.get_latest_generation();
+    let start_ms = (handover.map(|it| it.certified.header.timestamp_ms))
+        .max(generation.map(|it| it.min_timestamp_ms));
+    let scope = DocumentScope::new(current.clone(), |epoch| match epoch {
+        _ if epoch == current.change.epoch => Some(current.clone()),
+        0 => Some(get_configuration(&network.genesis, None)),
+        _ => Some(
+            network
+                .fetch_handovers(Some(epoch))
+                .ok()?
+                .pop()?
+                .configuration
+                .clone(),
+        ),
+    });
+    Ok(scope.with_start_ms(start_ms.unwrap_or(0)))
 }
 
 impl DocumentAccess for RemoteDocuments<'_> {

@@ -65,6 +65,9 @@ pub struct Authenticator {
     key_origin: KeyOrigin,
     /// Held while the policy is replaced, so that a reload loses no record.
     member_clients: Arc<Mutex<MemberClients>>,
+    loaded_config: Arc<Mutex<ApiConfig>>,
+    /// `None` for an observer.
+    own_member: Option<MemberId>,
 }
 
 /// The right of one connection to stay open.
@@ -131,7 +134,10 @@ impl AccessPolicy {
 impl Authenticator {
     /// Reads the files that `[api.tls]` names.
     pub fn new(setup: &Setup) -> Result<Self> {
-        Self::from_config(&setup.config.api, setup.genesis.key_origin)
+        Ok(Self {
+            own_member: Some(setup.index),
+            ..Self::from_config(&setup.config.api, setup.genesis.key_origin)?
+        })
     }
 
     pub fn from_config(config: &ApiConfig, key_origin: KeyOrigin) -> Result<Self> {
@@ -140,6 +146,8 @@ impl Authenticator {
             policy: watch::Sender::new(policy.into()),
             key_origin,
             member_clients: Arc::default(),
+            loaded_config: Arc::new(Mutex::new(config.clone())),
+            own_member: None,
         })
     }
 
@@ -152,6 +160,7 @@ impl Authenticator {
             settings.clients.set_member_clients(&member_clients);
         }
         self.policy.send_replace(policy.into());
+        *self.loaded_config.lock() = config.clone();
         Ok(())
     }
 
@@ -172,11 +181,22 @@ impl Authenticator {
         (policy.get_tls_settings()).is_none_or(|tls| tls.find_member(client_index) == Some(member))
     }
 
+    /// Covers the own member's record even without TLS, because other validators admit its clients.
     pub fn check_certificates(&self) -> CertificateReport {
-        match self.get_policy().get_tls_settings() {
+        let mut report = match self.get_policy().get_tls_settings() {
             Some(settings) => settings.check_certificates(),
             None => CertificateReport::new(None, std::iter::empty()),
+        };
+        let member_clients = self.member_clients.lock();
+        if let Some(certificates) = self.own_member.and_then(|id| member_clients.get(&id)) {
+            report.add_record_clients(certificates);
         }
+        report
+    }
+
+    /// Returns the `[api]` settings that were loaded last.
+    pub fn get_loaded_config(&self) -> ApiConfig {
+        self.loaded_config.lock().clone()
     }
 
     pub(super) fn get_policy(&self) -> Arc<AccessPolicy> {

@@ -14,7 +14,8 @@ mod tests;
 pub(crate) use self::own_record::OwnRecordCopy;
 pub(crate) use self::records::RecordApplier;
 pub use self::records::{
-    check_record_certificates, list_own_client_subjects, read_record_certificates,
+    check_record_certificates, list_own_client_subjects, read_record_authorities,
+    read_record_certificates,
 };
 pub(crate) use self::replicator::{DocumentInbox, spawn_replicator};
 pub use self::scope::DocumentScope;

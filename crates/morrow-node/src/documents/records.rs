@@ -1,11 +1,11 @@
 //! Puts the members' records into effect: the addresses to dial, and the clients to admit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use morrow_service::certificates::{Certificate, CertificateFile};
+use morrow_service::certificates::{Certificate, CertificateFile, read_certificates};
 use morrow_types::{Change, Document, MemberId, MemberRecord};
 
 use super::DocumentSet;
@@ -129,10 +129,23 @@ pub fn list_own_client_subjects(record: &MemberRecord) -> Vec<String> {
 
 /// Returns the distinct certificates in the PEM files at `paths`, without the issuers in each file.
 pub fn read_record_certificates(paths: &[PathBuf]) -> Result<Vec<Vec<u8>>> {
+    collect_certificates(paths, |path| {
+        Ok(CertificateFile::read_client_certificates(path)?.certificates)
+    })
+}
+
+/// Returns the distinct certificates in the PEM files at `paths`. Each is a trust anchor.
+pub fn read_record_authorities(paths: &[PathBuf]) -> Result<Vec<Vec<u8>>> {
+    collect_certificates(paths, read_certificates)
+}
+
+fn collect_certificates(
+    paths: &[PathBuf],
+    read_file: fn(&Path) -> Result<Vec<Certificate>>,
+) -> Result<Vec<Vec<u8>>> {
     let mut certificates = BTreeSet::new();
     for path in paths {
-        let file = CertificateFile::read_client_certificates(path)?;
-        certificates.extend(file.certificates.iter().map(|it| it.der.to_vec()));
+        certificates.extend(read_file(path)?.iter().map(|it| it.der.to_vec()));
     }
     Ok(certificates.into_iter().collect())
 }

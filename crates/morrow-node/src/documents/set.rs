@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use morrow_crypto::{Digest, PublicKey, hash_parts};
-use morrow_dkg::{ChangeProposal, MemberProgress};
+use morrow_dkg::{ChangeProposal, MemberProgress, SignedReadiness};
 use morrow_types::{
     AdminSignature, Change, Configuration, Document, DocumentError, DocumentId, DocumentKey,
     MemberId, MemberRecord, Revision, SkipStatement, Topic, encode, get_fault_count,
@@ -29,6 +29,8 @@ struct Entry {
     document: Arc<Document>,
     revision: Revision,
     id: DocumentId,
+    /// The body of a document with [`Topic::Progress`], without any invalid readiness.
+    progress: Option<Box<MemberProgress>>,
 }
 
 /// A proposal, with the approvals of the members that it asks.
@@ -194,6 +196,7 @@ impl DocumentSet {
             document: document.clone(),
             revision,
             id: key.compute_id(revision),
+            progress: self.decode_progress(document).map(Box::new),
         };
         self.entries.insert(key, entry);
         if let Topic::Approval { change, .. } = key.topic {
@@ -201,6 +204,27 @@ impl DocumentSet {
         }
         self.update_count += 1;
         Ok(true)
+    }
+
+    /// A false readiness is no reason to refuse the document, because peers with release 0.5.0 hold it.
+    fn decode_progress(&self, document: &Document) -> Option<MemberProgress> {
+        let Topic::Progress { change, .. } = document.key.topic else {
+            return None;
+        };
+        let mut progress: MemberProgress = document.decode_body().ok()?;
+        let next = &self.changes.get(&change)?.proposal.change;
+        let member = (next.members.iter())
+            .find(|it| it.identity == document.key.author)?
+            .id;
+        let is_false = |readiness: &mut SignedReadiness| {
+            let message = Configuration::encode_readiness_message(readiness.configuration);
+            let signature = readiness.signature;
+            !AdminSignature { member, signature }.verify_readiness(next, &message)
+        };
+        if progress.readiness.take_if(is_false).is_some() {
+            progress.description = "its readiness signature is invalid".into();
+        }
+        Some(progress)
     }
 
     /// Returns whether the author may write about the topic. Only such documents are passed on.
@@ -432,10 +456,9 @@ impl DocumentSet {
         };
         (next.members.iter())
             .filter_map(|it| {
-                Some((
-                    it.id,
-                    self.find_document(topic, it.identity)?.decode_body().ok()?,
-                ))
+                let author = it.identity;
+                let entry = self.entries.get(&DocumentKey { topic, author })?;
+                Some((it.id, entry.progress.as_deref()?.clone()))
             })
             .collect()
     }

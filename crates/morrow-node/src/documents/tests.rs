@@ -67,6 +67,30 @@ impl Fixture {
         )
     }
 
+    /// Returns a progress document of `member` whose readiness has the signature of `signer`.
+    fn sign_readiness(
+        &self,
+        member: usize,
+        signer: usize,
+        change: Digest,
+        configuration: Digest,
+    ) -> Arc<Document> {
+        let message = Configuration::encode_readiness_message(configuration);
+        let progress = MemberProgress {
+            readiness: Some(SignedReadiness {
+                configuration,
+                signature: self.keys[signer].sign(&message),
+            }),
+            ..Default::default()
+        };
+        self.sign_document(
+            member,
+            Topic::Progress { epoch: 1, change },
+            1,
+            encode(&progress),
+        )
+    }
+
     /// Returns a proposal that gives every member the identity and admin key at its index in `keys`.
     fn create_proposal_with_keys(&self, keys: &[SigningKey]) -> ChangeProposal {
         let (mut change, mut cards) = (self.current.create_change(), Vec::new());
@@ -215,17 +239,9 @@ fn approval_and_skip_statement_are_accepted_after_their_prerequisites_alone() {
     let fixture = Fixture::new();
     let (mut set, change) = fixture.create_proposed_set(3);
     let configuration = Digest([7; 32]);
-    let progress = MemberProgress {
-        readiness: Some(SignedReadiness {
-            configuration,
-            signature: morrow_crypto::Signature([0; 64]),
-        }),
-        ..Default::default()
-    };
     for member in 0..2 {
-        let topic = Topic::Progress { epoch: 1, change };
-        set.insert_document(&fixture.sign_document(member, topic, 1, encode(&progress)))
-            .unwrap();
+        let document = fixture.sign_readiness(member, member, change, configuration);
+        set.insert_document(&document).unwrap();
     }
     let body = encode(&SkipStatement {
         configuration,
@@ -319,4 +335,18 @@ fn key_directory_keeps_the_latest_own_record_for_a_restored_data_directory() {
         let version = store.read_set(|set| set.iter_records().next().unwrap().1.version);
         assert_eq!(version, expected_version);
     }
+}
+
+#[test]
+fn readiness_with_an_invalid_signature_does_not_count() {
+    let fixture = Fixture::new();
+    let ((mut set, change), configuration) = (fixture.create_proposed_set(3), Digest([7; 32]));
+    for member in [0, 3] {
+        let document = fixture.sign_readiness(member, 0, change, configuration);
+        assert_eq!(set.insert_document(&document), Ok(true));
+    }
+    let progress = set.list_progress(change);
+    assert!(progress[&MemberId(0)].readiness.is_some());
+    assert_eq!(progress[&MemberId(3)].readiness, None);
+    assert_eq!(set.find_next_configuration(1, change), None);
 }

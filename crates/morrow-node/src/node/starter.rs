@@ -194,6 +194,7 @@ impl Starter<'_> {
                 store: document_store,
                 snapshot: driver.snapshot.clone(),
                 inputs,
+                authenticator: reloader.authenticator.clone(),
             }),
             reloader,
             snapshot: driver.snapshot.clone(),

@@ -79,6 +79,11 @@ impl Attempt {
         &self.progress.description
     }
 
+    /// Returns whether the member takes part, which needs its own admin's approval or the handover.
+    pub fn has_started(&self) -> bool {
+        !matches!(self.phase, Phase::Start)
+    }
+
     pub fn is_ready(&self) -> bool {
         matches!(self.phase, Phase::Ready(_))
     }
@@ -187,6 +192,8 @@ impl Attempt {
                 )?
             }
         };
+        // The key service may have failed during the first search for the identity.
+        (self.identity).get_or_insert_with(|| ceremony.participant.get_identity().clone());
         self.progress.description = ceremony.advance(documents, &self.change, is_active)?;
         self.progress.requested_round = Some(ceremony.get_requested_round());
         let ceremony = self.ceremony.insert(ceremony);
@@ -216,7 +223,6 @@ impl Attempt {
                     .peer_address)
             })?);
             lines.iter().for_each(|line| tracing::info!("{line}"));
-            ceremony.log_faults();
             self.phase = Phase::HoldingShare(next.into());
         }
         Ok(())
@@ -252,9 +258,15 @@ impl Attempt {
             next.change.epoch
         );
         check_readiness(&store, &self.proposed, self.member.id)?;
+        if let Some(config) = documents.get_loaded_api_config() {
+            (config.check_client_members(&self.proposed.change, self.member.id))
+                .context("the validator has not loaded its edited configuration")?;
+        }
         if self.roster.is_some() {
             run_backup_command(&store)?;
         }
+        self.identity =
+            (self.identity.take()).or_else(|| store.find_any_identity(self.member.identity));
         let identity = self
             .identity
             .as_ref()

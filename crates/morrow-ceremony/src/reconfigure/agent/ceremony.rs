@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use morrow_crypto::{Digest, hash_parts};
 use morrow_dkg::{Message, Participant, Roster, Round, StepOptions};
 use morrow_node::PublishedChange;
-use morrow_types::{Document, DocumentKey, Topic};
+use morrow_types::{Document, DocumentKey, Topic, ValidatorIndex};
 
 use super::STEP_INTERVAL;
 use super::round_timer::RoundTimer;
@@ -53,6 +53,7 @@ pub struct Ceremony {
     pub participant: Participant,
     reader: MessageReader,
     timer: RoundTimer,
+    logged_cheaters: BTreeSet<ValidatorIndex>,
 }
 
 impl Ceremony {
@@ -71,6 +72,7 @@ impl Ceremony {
             timer: RoundTimer::new(roster.get_quorum(), requested_round),
             state: store.open_ceremony(change.digest, next.epoch, roster)?,
             reader: MessageReader::new(change.digest),
+            logged_cheaters: BTreeSet::new(),
             card,
         })
     }
@@ -111,6 +113,7 @@ impl Ceremony {
         let round = self.participant.get_round(message_set, &options);
         let stage = message_set.get_progress(round).stage;
         self.timer.record_wait(STEP_INTERVAL, stage);
+        self.log_new_faults();
         self.state.store_messages(batch.messages)?;
         self.publish_messages(documents, change)?;
         Ok(match batch.blocking_condition {
@@ -119,11 +122,13 @@ impl Ceremony {
         })
     }
 
-    pub fn log_faults(&self) {
+    fn log_new_faults(&mut self) {
         let message_set = &self.state.message_set;
         for (&index, fault) in message_set.get_faults() {
-            let name = message_set.get_roster().get_name(index);
-            tracing::warn!(name, offense = %fault.offense, "a member has cheated in the key ceremony");
+            if self.logged_cheaters.insert(index) {
+                let name = message_set.get_roster().get_name(index);
+                tracing::warn!(name, offense = %fault.offense, "a member has cheated in the key ceremony");
+            }
         }
     }
 

@@ -6,20 +6,21 @@ mod backup;
 mod card;
 mod ceremony;
 mod package;
+mod receive;
 mod round_timer;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use morrow_crypto::Digest;
-use morrow_node::{DocumentSet, LocalValidator};
+use morrow_node::{ApiConfig, DocumentSet, LocalValidator};
 use morrow_types::{Document, Topic, encode};
 
 use self::attempt::Attempt;
 pub(super) use self::card::{find_published_card, is_card_recent};
-use super::{DocumentAccess, KeyStore, RemoteDocuments};
+pub use self::receive::receive_share;
+use super::DocumentAccess;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(500);
 /// A failed step can involve a key service or a backup system.
@@ -32,6 +33,10 @@ impl DocumentAccess for LocalValidator {
 
     fn publish_document(&self, document: Document) -> Result<()> {
         LocalValidator::publish_document(self, document)
+    }
+
+    fn get_loaded_api_config(&self) -> Option<ApiConfig> {
+        Some(self.get_api_config())
     }
 }
 
@@ -148,61 +153,4 @@ fn restore_proposal(validator: &LocalValidator, attempt: &Attempt) -> bool {
             encode(&change.proposal),
         ))
         .is_ok()
-}
-
-/// Does a validator's part for a member that cannot start one without a share: a joiner, or a member
-/// that has lost its keys. Passes each new state to `report`, and returns once the member is ready.
-pub fn receive_share(
-    documents: &RemoteDocuments,
-    config_path: &Path,
-    mut report: impl FnMut(&str) -> Result<()>,
-) -> Result<()> {
-    let store = KeyStore::open(config_path)?;
-    let (mut attempt, mut reported) = (None::<Attempt>, String::new());
-    while !attempt.as_ref().is_some_and(Attempt::is_ready) {
-        documents.fetch_updates(true)?;
-        let description = match &mut attempt {
-            Some(attempt) => {
-                attempt.advance(documents)?;
-                attempt.get_description()
-            }
-            None => {
-                attempt = find_own_attempt(documents, &store)?;
-                "waiting for a quorum of approvals"
-            }
-        };
-        if description != reported {
-            report(description)?;
-            description.clone_into(&mut reported);
-        }
-        std::thread::sleep(STEP_INTERVAL);
-    }
-    Ok(())
-}
-
-/// Selects the latest change that has a card of `store`. Returns `None` until a quorum approves it.
-fn find_own_attempt(documents: &RemoteDocuments, store: &KeyStore) -> Result<Option<Attempt>> {
-    let mut changes = documents.read_documents(|set| Vec::from_iter(set.iter_changes().cloned()));
-    changes.sort_by_key(|it| {
-        (
-            it.is_approved(),
-            it.proposal.change.epoch,
-            it.proposal.change.activation_ms,
-        )
-    });
-    loop {
-        let change = (changes.pop()).with_context(|| {
-            store.describe_missing_card("no proposed change has a card of these key files")
-        })?;
-        let next = &change.proposal.change;
-        if let Some(member) = store
-            .find_card(next)?
-            .and_then(|card| next.find_member(card.member))
-            .cloned()
-        {
-            return Ok(change
-                .is_approved()
-                .then(|| Attempt::new(&store.config_path, change, member, documents)));
-        }
-    }
 }

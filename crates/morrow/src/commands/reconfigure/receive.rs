@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use morrow_ceremony::reconfigure::{RemoteDocuments, receive_share};
+use morrow_crypto::Digest;
 
 use super::open_network;
 use crate::client::connection::ConnectionArguments;
@@ -18,6 +19,9 @@ pub struct Arguments {
     /// The validator's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Take part only in this change [default: every approved change that has this member's card]
+    #[arg(long)]
+    digest: Option<Digest>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -27,6 +31,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     receive_share(
         &RemoteDocuments::fetch(&network)?,
         &arguments.config,
+        arguments.digest,
         |state| print_line(format_args!("State: {state}")),
     )?;
     print_line("This member holds its share. Start its validator.")

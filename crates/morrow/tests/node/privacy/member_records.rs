@@ -6,7 +6,7 @@ use rcgen::{CertificateParams, DnType, KeyPair};
 use rustix::process::Signal;
 
 use super::certificates::{open_block_stream, wait_until_closed};
-use super::tls_network::TlsNetwork;
+use super::tls_network::{TlsNetwork, YEAR};
 use crate::support::*;
 
 /// Writes a certificate that names `member` to `NAME.pem`, and returns its connector to validator 0.
@@ -207,9 +207,18 @@ async fn connector_trusts_only_the_authority_in_the_latest_record() {
     let error = connector.get_status().await.unwrap_err().to_string();
     assert!(error.contains("certificate"), "{error}");
 
-    network.write_file("authority.pem", tls.authority.pem());
+    // The root of a bundle counts too, although it has issued the other certificate.
+    network.write_file(
+        "authority.pem",
+        tls.create_client(YEAR).0 + &tls.authority.pem(),
+    );
     network.read_output(&format_publish_command(0, "--ca-certificate authority.pem"));
     wait_until_admitted(&connector).await;
+
+    let stream = open_block_stream(&connector).await;
+    let flags = format!("--ca-certificate {}", credentials.ca_certificate.display());
+    network.read_output(&format_publish_command(0, &flags));
+    wait_until_closed(stream).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -235,6 +244,13 @@ async fn sponsored_certificate_ends_with_the_removal_of_its_joiner() {
     let output = tls.network.run_client(&format_publish_command(1, &flags));
     assert_failure(&output, 1, "issue it with OU=morrow-joiner-4");
     publish_client(&tls.network, 1, "own.pem joiner");
+    wait_until(
+        "validator 1 reports the expiry of its record's certificates",
+        || {
+            let metrics = tls.network.get_http(1, "/metrics").unwrap().1;
+            metrics.contains("2 of the member record")
+        },
+    );
 
     tls.network.write_file("joiners", "127.0.0.1\n");
     tls.network

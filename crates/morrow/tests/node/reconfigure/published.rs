@@ -1,5 +1,10 @@
 //! Changes that validators carry out after one proposal and the admins' approvals.
 
+use std::io::Read;
+use std::process::Stdio;
+
+use morrow_dkg::ChangeFile;
+use morrow_types::MemberId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -24,6 +29,21 @@ impl TestNetwork {
         wait_until("only the expected members are not ready", || {
             self.run_json("reconfigure status --directory .")[0]["missing_readiness"] == expected
         });
+    }
+
+    /// Writes the card of member 4 to `4.json`, and returns its confirmation code.
+    fn write_joiner_card(&self) -> String {
+        let address = self.get_address(4, 0);
+        self.read_output(&format!(
+            "reconfigure join --genesis genesis.json --address {address} --output validator-4"
+        ));
+        let line = format!("card --directory . --output 4.json --name joiner --address {address}");
+        let text = self.run_members(4..5, &line);
+        text.split_once("confirmation code: ")
+            .unwrap()
+            .1
+            .trim()
+            .to_owned()
     }
 
     pub fn wait_for_durable_epoch(&self, epoch: u64) {
@@ -430,4 +450,149 @@ fn node_without_a_listed_id_confirms_a_record_only_for_itself() {
         network.get_node_flag(3)
     ));
     assert_failure(&output, 1, "1 validators confirm");
+}
+
+#[test]
+fn receive_ends_after_a_rival_change_and_takes_part_in_every_approved_one() {
+    let network = TestNetwork::start(&[]);
+    let code = network.write_joiner_card();
+    network.publish_change(1, "4.json");
+    let line = "reconfigure receive --directory . --config validator-4/config.toml";
+    let mut command = network.create_client_command(line);
+    let mut receive = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    receive
+        .stdout
+        .as_mut()
+        .unwrap()
+        .read_exact(&mut [0])
+        .unwrap();
+    network.approve_digest(0..4, &network.publish_change(2, "--lane-weight 2=2"));
+    network.wait_for_durable_epoch(1);
+    wait_until("receive exits", || receive.try_wait().unwrap().is_some());
+    assert_failure(
+        &receive.wait_with_output().unwrap(),
+        1,
+        "have it proposed again",
+    );
+
+    let digests = [(1, 2090), (2, 2089)].map(|(proposer, year)| {
+        let digest = network.publish_change(
+            proposer,
+            &format!("4.json --activation-time {year}-01-01T00:00:00Z"),
+        );
+        network.approve_digest(0..5, &format!("{digest} --confirm {code}"));
+        digest
+    });
+    let text = network.read_output(line);
+    for digest in digests {
+        assert!(
+            text.contains(&format!("State: ready (change {digest})")),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn member_returns_after_every_peer_has_replaced_its_identity() {
+    let mut network = TestNetwork::start(&[]);
+    let flags = String::from_iter((0..3).map(|id| {
+        let text = network.run_members(
+            id..id + 1,
+            "card --directory . --new-identity --output {id}.json",
+        );
+        format!(
+            " --confirm {}",
+            text.split_once("confirmation code: ").unwrap().1.trim()
+        )
+    }));
+    let digest = network.publish_change(1, "0.json 1.json 2.json");
+    network.stop_validator(3, Signal::TERM);
+    network.approve_digest(0..3, &format!("{digest}{flags}"));
+    network.wait_until_unready(json!([3]));
+    network.run_members(
+        0..3,
+        &format!("skip --directory . --digest {digest} --members 3"),
+    );
+    network.wait_for_durable_epoch(1);
+    (0..3).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+
+    network.start_validators(3..4);
+    network.wait_for_log(3, "Wrote the share of member 3 for epoch 1");
+    network.wait_until_only_current_secrets_remain(3);
+}
+
+#[test]
+fn code_of_a_joiner_does_not_confirm_the_keys_of_a_member() {
+    let network = TestNetwork::start(&[]);
+    let code = network.write_joiner_card();
+    network.run_members(0..4, "card --directory . --output {id}.json");
+    network.read_output(
+        "reconfigure propose --directory . --channel forged --remove 2 0.json 1.json 3.json 4.json",
+    );
+    let mut file: ChangeFile =
+        serde_json::from_slice(&network.read_file("forged/change.json")).unwrap();
+    let change = &mut file.change;
+    (change.members[3].id, change.next_member_id) = (MemberId(2), MemberId(4));
+    change.members.swap(2, 3);
+    change.key.as_mut().unwrap().cards.swap(2, 3);
+    network.write_file("forged/change.json", serde_json::to_vec(&file).unwrap());
+    let digest = network.read_digest("forged");
+    network.assert_member_failure(
+        0,
+        &format!("approve --directory . --channel forged --digest {digest} --confirm {code}"),
+        "was written for another member",
+    );
+}
+
+#[test]
+fn edited_client_list_counts_for_a_removal_only_after_its_reload() {
+    let mut network = TestNetwork::reserve();
+    network.write_file("hosts", "127.0.0.1\n".repeat(5));
+    let output =
+        (network
+            .create_network_command("init")
+            .args(["--hosts", "hosts", "--validators", "5"]))
+        .current_dir(&network.directory)
+        .output();
+    assert!(output.unwrap().status.success());
+    let mut members = Default::default();
+    network.edit_config(1, |config| {
+        members = std::mem::take(&mut config.api.tls.as_mut().unwrap().client_members);
+    });
+    network.start_validators(0..5);
+    network.edit_config(1, |config| {
+        config.api.tls.as_mut().unwrap().client_members = members
+    });
+    network.approve_digest(0..4, &network.publish_change(0, "--remove 4"));
+    network.wait_for_log(1, "has not loaded its edited configuration");
+    network.wait_until_unready(json!([1]));
+    network.signal_validator(1, Signal::HUP);
+    network.wait_for_durable_epoch(1);
+}
+
+#[test]
+fn change_of_identity_completes_after_a_failure_of_the_key_service() {
+    let mut network = TestNetwork::initialize(&[]);
+    let marker = network.directory.path().join("outage");
+    let unseal = format!(
+        "case $MORROW_KEY_LABEL in *card*) test ! -e {} || exit 1;; esac; base64 -d",
+        marker.display()
+    );
+    network.run_script(&format!(
+        "cat >> validator-3/config.toml <<'END'\n[sealing]\nseal_command = ['base64']\nunseal_command = ['sh', '-c', '{unseal}']\nEND"
+    ));
+    network.start_validators(0..4);
+    let text = network.run_members(3..4, "card --directory . --new-identity --output 3.json");
+    let code = text.split_once("confirmation code: ").unwrap().1.trim();
+    let flags = format!("{} --confirm {code}", network.publish_change(0, "3.json"));
+    network.approve_digest(3..4, &flags);
+    network.write_file("outage", "");
+    network.approve_digest(0..3, &flags);
+    network.wait_for_log(3, "cannot carry out an approved change");
+    network.run_script("rm outage");
+    network.wait_for_durable_epoch(1);
 }
