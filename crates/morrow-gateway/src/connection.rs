@@ -8,16 +8,19 @@ use std::time::Duration;
 
 use axum::http::Request;
 use axum::{BoxError, Router};
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use morrow_service::http2::{MAX_ANONYMOUS_STREAMS, ResetCount, copy_uri};
 use morrow_service::sockets::set_write_timeout;
 use tokio::net::TcpStream;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
+use tower::{ServiceExt, service_fn};
 
 use crate::bodies::BODY_TIMEOUT;
 use crate::credentials::Grant;
@@ -41,6 +44,9 @@ pub struct ConnectionState {
     /// Cancelled to ask the client to use a new connection.
     reconnection: CancellationToken,
     anonymous_stream_count: Arc<AtomicUsize>,
+    /// Each request holds a receiver until the end of its response.
+    requests: watch::Sender<()>,
+    request_start: Arc<Notify>,
     /// Cancelled when the client has not read a response in time.
     pub write_timeout: CancellationToken,
 }
@@ -73,6 +79,23 @@ impl ConnectionState {
         sleep_until(deadline).await;
         if self.is_authenticated() {
             std::future::pending().await
+        }
+    }
+
+    /// Returns a guard that keeps the connection from being idle.
+    fn start_request(&self) -> watch::Receiver<()> {
+        let guard = self.requests.subscribe();
+        self.request_start.notify_one();
+        guard
+    }
+
+    /// Returns once no request has been open for [`IDLE_TIMEOUT`]. HTTP/2 has no such timeout.
+    async fn wait_until_idle(&self) {
+        while timeout(IDLE_TIMEOUT, self.request_start.notified())
+            .await
+            .is_ok()
+        {
+            self.requests.closed().await;
         }
     }
 
@@ -142,10 +165,17 @@ async fn serve_http(
     let (stream, resets) =
         ResetCount::attach_with_access(stream, MAX_HEADER_BYTES, authentication, check_access);
     let request_state = state.clone();
-    let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
+    let service = TowerToHyperService::new(service_fn(move |mut request: Request<_>| {
         copy_uri(&mut request);
         request.extensions_mut().insert(request_state.clone());
-        request
+        let guard = request_state.start_request();
+        // `map_frame` would hide the length of the body.
+        let keep_guard = move |error: axum::Error| {
+            let _guard = &guard;
+            error
+        };
+        (router.clone().oneshot(request))
+            .map_ok(|response| response.map(|body| body.map_err(keep_guard)))
     }));
     let builder = create_builder();
     let serving = pin!(async {
@@ -154,6 +184,7 @@ async fn serve_http(
             result = &mut connection => return result,
             () = shutdown.cancelled() => {}
             () = state.reconnection.cancelled() => {}
+            () = state.wait_until_idle() => {}
             () = state.wait_for_anonymous_timeout(deadline) => {}
         }
         connection.as_mut().graceful_shutdown();
@@ -182,4 +213,16 @@ fn create_builder() -> Builder<TokioExecutor> {
         // The default closes the connection when a client cancels 21 new requests together.
         .max_pending_accept_reset_streams(MAX_HTTP2_STREAM_COUNT as usize);
     builder
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_is_idle_only_after_its_last_request() {
+    let (state, start) = (ConnectionState::default(), Instant::now());
+    let request = state.start_request();
+    let end_request = async {
+        tokio::time::sleep(3 * IDLE_TIMEOUT).await;
+        drop(request);
+    };
+    tokio::join!(state.wait_until_idle(), end_request);
+    assert_eq!(start.elapsed(), 4 * IDLE_TIMEOUT);
 }

@@ -17,14 +17,17 @@ const MAX_CONNECTION_COUNT: usize = 16_384;
 /// For the state file, and several connections to each validator of the largest network.
 const RESERVED_DESCRIPTORS: usize = 2048;
 
+/// A connection without the hub's token can hold about 150 KiB.
+const MAX_ANONYMOUS_COUNT: usize = 4096;
+
 /// Raises the limit on open files, and returns the number of connections that it allows.
 pub fn reserve_descriptors() -> Result<usize> {
     let limit = raise_descriptor_limit()?;
     Ok(MAX_CONNECTION_COUNT.min(limit - RESERVED_DESCRIPTORS.min(limit / 2)))
 }
 
-/// At `max_count`, a new connection replaces the oldest one that has not presented the token, so
-/// that idle sockets cannot exclude the hub.
+/// At `max_count` or [`MAX_ANONYMOUS_COUNT`], a new connection replaces the oldest one that has not
+/// presented the hub's token, so that idle sockets cannot exclude the hub.
 pub async fn serve_connections(server: Server, listener: TcpListener, max_count: usize) {
     let (router, tasks) = (create_router(server.clone()), TaskTracker::new());
     let shutdown = server.get_gateway().shutdown.clone();
@@ -34,12 +37,14 @@ pub async fn serve_connections(server: Server, listener: TcpListener, max_count:
         .run_until_cancelled(accept_connection(&listener))
         .await
     {
-        while (recent.front())
-            .is_some_and(|(task, state)| task.is_finished() || state.is_authenticated())
-        {
-            recent.pop_front();
+        let is_anonymous = |(task, state): &(JoinHandle<()>, ConnectionState)| {
+            !task.is_finished() && !state.is_authenticated()
+        };
+        while recent.pop_front_if(|it| !is_anonymous(it)).is_some() {}
+        if recent.len() >= MAX_ANONYMOUS_COUNT {
+            recent.retain(is_anonymous);
         }
-        if tasks.len() >= max_count {
+        if tasks.len() >= max_count || recent.len() >= MAX_ANONYMOUS_COUNT {
             let Some((oldest, _)) = recent.pop_front() else {
                 continue;
             };

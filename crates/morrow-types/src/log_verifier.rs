@@ -184,7 +184,7 @@ impl LogVerifier {
         let rows = state.table.get_rows().iter();
         let rows = rows.filter(|row| row.generation == generation && row.first_height <= height);
         let key_rows = Vec::from_iter(rows.skip(1));
-        let mut links = handover.earlier_links.iter().rev();
+        let mut links = handover.list_earlier_links().into_iter().rev();
         (key_rows.iter().rev().take(MAX_EARLIER_LINKS)).all(|row| {
             links
                 .next()
@@ -197,7 +197,7 @@ impl LogVerifier {
     pub fn add_handover(&self, handover: &Handover) -> Result<bool, TrustError> {
         handover.verify_contents()?;
         let mut has_changed = false;
-        for link in &handover.earlier_links {
+        for link in handover.list_earlier_links() {
             if !link.is_bound_to_header() {
                 return Err(ChangeError::InvalidHandover.into());
             }

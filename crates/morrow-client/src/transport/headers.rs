@@ -13,7 +13,7 @@ use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
 
 /// With fast blocks, an ordinary error of the local clock is longer than several of them.
 const MIN_RECENT_AGE_MS: u64 = 2000;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the other nodes are awaited once f + 1 have pruned a block.
 const PRUNED_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of validators that have been asked doubles after each such delay.

@@ -73,6 +73,8 @@ async fn added_key_links_reach_no_later_handover() {
     let links = second.list_key_links();
     first.earlier_links = links.clone();
     assert_eq!(first.list_successor_links(), links[..1]);
+    verifier.add_handover(&first).unwrap();
+    assert_eq!(verifier.count_rows(), 2);
     // Release 0.5.0 has built this list from a handover that listed its own link.
     second.earlier_links = vec![links[0]; 2];
     verifier.add_handover(&second).unwrap();

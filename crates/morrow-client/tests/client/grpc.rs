@@ -323,3 +323,24 @@ async fn banks_of_one_client_share_no_knowledge_of_faulty_validators() {
         assert!(client.get_snapshot().await.statistics.false_answer_count > previous_count);
     }
 }
+
+#[tokio::test]
+async fn search_denies_no_block_on_the_word_of_a_lagging_node() {
+    for (other, is_found) in [(Honest, true), (Stopped, false)] {
+        let mock = MockNetwork::start(&[Lagging, other, other, other]).await;
+        for serial in 1..=2 {
+            let transfer = sign_transfer(&mock.network, get_unix_ms(), serial);
+            mock.log
+                .lock()
+                .unwrap()
+                .append_block(get_unix_ms(), &[transfer]);
+        }
+        let client = mock.create_client(ClientConfig::default());
+        let result = client.find_receipt_by_sequence(2).await;
+        assert!(!matches!(
+            result,
+            Err(morrow_client::ClientError::BeyondLog(_))
+        ));
+        assert_eq!(result.is_ok(), is_found, "{result:?}");
+    }
+}

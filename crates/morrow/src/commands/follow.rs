@@ -54,6 +54,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .connection
                 .connect(ClientConfig::default())
                 .await?;
+            let latest = client.fetch_latest_header().await?;
+            if latest.timestamp_ms < time.0 {
+                return Ok(latest.height.0 + 1);
+            }
             Ok(client.find_header_by_time(time.0).await?.height.0)
         })?,
     };
@@ -63,6 +67,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         to_height: arguments.to_height.map(Height),
         unavailable_timeout: Duration::from_secs(arguments.timeout.into()),
     };
+    let min_timestamp_ms = arguments.from_time.map_or(0, |time| time.0);
     let (network, verifier) = arguments.connection.load_network()?;
     let print_block = create_block_printer(arguments.json, HashSet::from_iter(arguments.accounts));
     // Receiving, verifying and printing each get a thread. In a spawned task, verifying would
@@ -76,7 +81,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         });
         let result = async move {
             while let Some(block) = follower.next_block().await? {
-                sender.send(block).await?;
+                if block.get_header().timestamp_ms >= min_timestamp_ms {
+                    sender.send(block).await?;
+                }
             }
             Ok(())
         }

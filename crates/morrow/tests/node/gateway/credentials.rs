@@ -263,3 +263,19 @@ fn reload_refuses_an_expired_certificate_unless_it_is_already_in_use() {
         gateway.read_log().contains("is valid only from")
     });
 }
+
+#[test]
+fn oldest_anonymous_connection_closes_at_their_own_limit() {
+    morrow_service::sockets::raise_descriptor_limit().unwrap();
+    let network = TestNetwork::initialize(&[]);
+    let gateway = GatewayProcess::spawn(&network, &Account::generate(&network, "bank"), 0, "");
+    let client = &gateway.client;
+    let _sockets = Vec::from_iter((0..4_200).map(|_| client.send_bytes("").unwrap()));
+    // The gateway accepts this request after all of the sockets.
+    let (_, text) = client.try_request("GET /metrics", "").unwrap();
+    let count = (text.lines()).find_map(|line| line.strip_prefix("morrow_gateway_connections "));
+    assert!(
+        count.unwrap().parse::<usize>().unwrap() <= 4_096,
+        "{count:?}"
+    );
+}

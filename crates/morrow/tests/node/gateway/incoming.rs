@@ -71,3 +71,25 @@ async fn other_senders_transfers_are_found_by_account_sequence_and_time() {
         "accounts",
     );
 }
+
+#[test]
+fn follow_waits_for_a_time_that_the_log_has_not_reached() {
+    let network = TestNetwork::start(&[]);
+    let time_ms = morrow_client::get_unix_ms() + 2_000;
+    let line = format!(
+        "follow --directory . --json --from-time {}",
+        morrow_payments::Timestamp(time_ms)
+    );
+    let mut command = crate::support::create_command(&Vec::from_iter(line.split(' ')));
+    let mut child = (command
+        .current_dir(&network.directory)
+        .stdout(std::process::Stdio::piped())
+        .spawn())
+    .unwrap();
+    let mut blocks =
+        serde_json::Deserializer::from_reader(child.stdout.take().unwrap()).into_iter::<Value>();
+    let block = blocks.next();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(block.unwrap().unwrap()["timestamp_ms"].as_u64().unwrap() >= time_ms);
+}
