@@ -6,6 +6,6 @@ A model that tested the shipped proxies found it. The first gateway answered 504
 
 **Options.** A gateway that answers 503 while it has no recent block would fail payments in every short outage of the network, which they now outlast.
 
-**Cost.** One more request on an open connection for each request.
+**Cost.** One more request on an open connection for each request. The first version asked with GET. A model that tested the fix found that nginx then closed the connection, so each payment cost a TLS handshake. It now asks with HEAD. The suite has no test for that.
 
 **Test.** `test_gateway_that_is_not_ready_gets_no_payment`.

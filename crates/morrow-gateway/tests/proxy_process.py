@@ -142,6 +142,9 @@ def replace_first_gateway(proxy: Proxy, ready_status: int) -> Iterator[list[str]
             self.send_header("Content-Length", "0")
             self.end_headers()
 
+        def do_HEAD(self) -> None:
+            self.do_GET()
+
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
             request_paths.append(self.path)

@@ -40,13 +40,13 @@ fn render_settings() -> String {
 | Key | Default | Past it |
 |---|---|---|
 | `client_memory_mib` | {client_memory_mib} per client. Each buffer counts at its largest possible size. | A closed connection, `RESOURCE_EXHAUSTED` or `busy` |
-| `api_memory_mib` | {api_memory_mib} for all clients. Half is guaranteed in equal shares. | The same |
+| `api_memory_mib` | {api_memory_mib} for all clients. Half is guaranteed in equal shares, and the own bank's clients get at least an eighth. | The same |
 | `client_timeout_seconds` | {client_timeout_seconds}, to finish a request, read a result or answer a ping | The call or connection ends. |
 | `client_connections` | {client_connections} per client | The connection is closed. |
 | `client_streams` | {client_streams} open calls per client | `RESOURCE_EXHAUSTED` |
 | `client_pending_mib` | {client_pending_mib} of submissions per client | `busy` |
 | `client_lookups_per_second` | {client_lookups_per_second} per client | `busy` |
-| `client_block_mib_per_second` | {client_block_mib_per_second} for all block streams, and at most 3/4 of the data budget | Streams slow down. |
+| `client_block_mib_per_second` | {client_block_mib_per_second} for all block streams, and at most 3/4 of the data budget, or 9/8 of its use if that is more | Streams slow down. |
 | `peer_block_mib_per_second` | {peer_block_mib_per_second} for all peers that catch up, and at most the data budget | The peer asks elsewhere. |
 | `scrub_mib_per_second` | {scrub_mib_per_second}, for the search for damaged files. 0 disables it. | |
 | `disk_warning_mib` | 10% of the volume free | A warning |

@@ -46,6 +46,11 @@ pub trait Health: Send + Sync {
 
     /// Like [`Self::is_member_excluded`], for any member whose id is at least `first_id`.
     fn has_departure_from(&self, first_id: MemberId) -> bool;
+
+    /// Returns the member that runs this node, if it is a validator.
+    fn get_own_member(&self) -> Option<MemberId> {
+        None
+    }
 }
 
 impl Health for SnapshotCell {
@@ -64,6 +69,10 @@ impl Health for SnapshotCell {
 
     fn set_api_problem(&self, problem: Option<&'static str>) {
         SnapshotCell::set_api_problem(self, problem);
+    }
+
+    fn get_own_member(&self) -> Option<MemberId> {
+        Some(self.get().status.index)
     }
 
     fn is_member_excluded(&self, member: Option<MemberId>) -> bool {

@@ -163,6 +163,8 @@ impl BlockSource {
             let byte_count = PIECE_OVERHEAD_BYTES
                 + size_of_val(piece.lane_indexes.as_slice())
                 + piece.transfers.len();
+            // Every stream of a client can wait here at once.
+            let _reservation = client.memory.reserve(byte_count)?;
             pacer.acquire_bytes(client.index, byte_count).await;
         }
         Ok((piece, cursor))

@@ -34,6 +34,6 @@ pub fn render_rows() -> String {
 | Unrequested traffic per peer and second | {rates} | The peer is not read. |
 | Silence after data was sent | {REPLY_TIMEOUT:?} | {REPLY_TIMEOUT:?} | The peer is dialed again. |
 | Silence of an idle connection | {control_silence:?} | {bulk_silence:?} | The same |
-| Relayed traffic per second, in at most {MAX_TUNNELS} [tunnels](../internals/architecture.md#broken-links) | {relay_rate} | Half the data budget | The tunnel is not read. Each requester is guaranteed one part in f + 1. |"
+| Relayed traffic per second, in at most {MAX_TUNNELS} [tunnels](../internals/architecture.md#broken-links) | {relay_rate} | Half the data budget | The tunnel is not read. Each requester is guaranteed one part in f + 1 of the bytes. A full relay closes tunnels of the requester that has most. |"
     )
 }

@@ -217,6 +217,35 @@ async fn readers_that_stall_on_small_blocks_do_not_stop_another() {
 }
 
 /// Connects to validator 0 and sends `bytes`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn block_pieces_that_wait_for_the_pacer_are_reserved() {
+    const STREAM_COUNT: usize = 2_000;
+    let network = TestNetwork::start(&["--data-budget", "1000000"]);
+    // Some block has a whole piece, which takes the pacer 40 ms.
+    let receipts = network.submit_transfers(100, MAX_MEMO_BYTES).await;
+    let headers = receipts.iter().map(|receipt| receipt.certified.header);
+    let header = headers.max_by_key(|header| header.transfer_count).unwrap();
+    let piece_bytes = (header.transfer_count as usize * MAX_MEMO_BYTES).min(32 << 10);
+    let request = proto::StreamBlocksRequest {
+        from_height: header.height.0,
+        to_height: None,
+    };
+    let (calls, mut open_calls) = (connect(&network, 1).await, Vec::new());
+    for _ in 0..STREAM_COUNT {
+        let (response, mut stream) = open_call(&calls, "/morrow.v1.Validator/StreamBlocks").await;
+        let message = frame_message(&prost::Message::encode_to_vec(&request));
+        stream.send_data(message, true).unwrap();
+        open_calls.push((response, stream));
+    }
+    // Without the reservation, this takes as long as the pacer needs for a third of the pieces.
+    let deadline = std::time::Instant::now() + Duration::from_secs(20);
+    let expected_bytes = STREAM_COUNT * ((24 << 10) + piece_bytes);
+    while network.get_metric(0, RESERVED_BYTES) < expected_bytes as f64 {
+        assert!(std::time::Instant::now() < deadline);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 fn open_socket(network: &TestNetwork, bytes: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(network.get_address(0, 1)).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
