@@ -29,9 +29,18 @@ The directory id stays. It covers a backup that has the current vote log through
 
 The data directory has format 6. Each vote waits for two syncs, and the delay bound must cover both. The simulator charges one sync time for a group, which now stands for the two together.
 
-MEASUREMENTS
+`fault_harness run --validators 7 --rate 300 --duration 15 --gap 2 --fault-duration 10 --faults slow-sync-all` adds 80 ms to every sync. Both builds ran side by side, three times, on three cores of a busy machine.
+The new one was a development build. No view failed in these runs. The cost on a fast disk was not measured; [a second sync](one-sync-per-vote.md#measurements) took about 0.2 ms there.
+
+| Build | p99 in s |
+|---|---|
+| 0.5.0 | 1.38, 1.40, 1.40 |
+| With the vote serial | 1.71, 1.72, 1.69 |
+
+In one run of the case `degradations` of `.ci/check-faults`, blocks took up to three views during the same fault.
 
 ## What remains
 
 A rollback of both directories, or an id directory that is emptied at each start, hides a restore of the data. An absent record must be accepted, because a key backup from before the first vote has none.
-A start refuses an id directory in memory, which is the common case of the second.
+A start refuses an id directory in memory, which is the common case of the second, and warns of any other that is empty.
+Counting an empty one as lost state would turn a shared power cut of such validators into a halt that needs a generation.

@@ -5,7 +5,7 @@ use morrow_types::KeyOrigin;
 
 use crate::api::Authenticator;
 use crate::descriptors::reserve_validator_descriptors;
-use crate::storage::check_id_directory;
+use crate::storage::check_id_space;
 use crate::timeline::check_timeline_file;
 use crate::{Config, RemoteStore, Setup};
 
@@ -21,7 +21,7 @@ pub fn check_setup(setup: &Setup) -> Result<()> {
 pub(crate) fn check_voting_setup(setup: &Setup) -> Result<()> {
     reserve_validator_descriptors(&setup.config.api, setup.keyring.roster.count_validators())?;
     setup.keyring.check_files()?;
-    check_id_directory(&setup.config)?;
+    check_id_space(&setup.config)?;
     check_listeners(&setup.config)?;
     check_retention_choice(setup)?;
     if let Some(archive) = &setup.config.archive {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ArchiveConfig;
 
+const ID_DIRECTORY_NAME: &str = "id-directory";
 const MAX_THREAD_COUNT: usize = 256;
 const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 
@@ -27,7 +28,8 @@ pub struct Config {
     /// The vote log and the blocks.
     pub data_directory: PathBuf,
     /// Records the data directory's id and the serial of the last vote. It must exist, be writable and
-    /// persist, and no restore of the data may include it. The default is the directory of `key_file`.
+    /// persist, and no restore of the data may include it. The default is `id-directory` beside the
+    /// configuration file if that exists, and otherwise the directory of `key_file`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id_directory: Option<PathBuf>,
     /// Holds `protocol-N/morrow` for each later protocol. The default is `/usr/local/lib/morrow`.
@@ -213,6 +215,15 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config = Self::parse(&read_text_file(path)?)
             .with_context(|| format!("invalid configuration in {}", path.display()))?;
+        // Releases up to 0.5.0 refuse the setting, and can share this file until an upgrade's handover.
+        if config.id_directory.is_none()
+            && path
+                .with_file_name(ID_DIRECTORY_NAME)
+                .symlink_metadata()
+                .is_ok()
+        {
+            config.id_directory = Some(ID_DIRECTORY_NAME.into());
+        }
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }

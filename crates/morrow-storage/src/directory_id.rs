@@ -47,6 +47,14 @@ impl IdFile {
     fn write_id(&self, id: DirectoryId) -> Result<()> {
         (self.directory).replace_file(&self.name, &add_checksum(0, encode(&id)))
     }
+
+    fn overwrite_id(&self, id: DirectoryId) -> Result<()> {
+        let Some(file) = self.directory.open_file(&self.name)? else {
+            return self.write_id(id);
+        };
+        file.write_at(0, &add_checksum(0, encode(&id)))?;
+        file.sync()
+    }
 }
 
 /// Returns the name of a file in an id directory, which other validators may share.
@@ -110,6 +118,12 @@ impl DirectoryIds {
         }
     }
 
+    /// Returns whether only the data directory has an id, so that no restore of it could be detected.
+    pub fn is_record_missing(&self) -> Result<bool> {
+        let absent = Some(DirectoryId::default());
+        Ok(self.keys.read_id()? == absent && self.data.read_id()? != absent)
+    }
+
     /// Returns the id directory's id and [`VoteSerial::read_min_serial`], unless either is damaged.
     fn read_recorded_ids(&self) -> Result<Option<(DirectoryId, u64)>> {
         Ok((self.keys.read_id()?).zip(self.vote_serial.read_min_serial()?))
@@ -169,15 +183,30 @@ impl DirectoryIds {
     /// The serial is at least `unix_ms`, because a restored key directory has forgotten later serials.
     /// A wrong clock cannot make the current directory outdated.
     pub fn renew_ids(&self, nonce: [u8; 16], unix_ms: u64) -> Result<()> {
+        self.write_next_ids(nonce, unix_ms, IdFile::write_id)
+    }
+
+    /// Like [`Self::renew_ids`], and needs no free space in the key directory. A disk that tears a
+    /// sector in a power cut can then damage the id, which counts as lost state.
+    pub fn renew_ids_in_place(&self, nonce: [u8; 16], unix_ms: u64) -> Result<()> {
+        self.write_next_ids(nonce, unix_ms, IdFile::overwrite_id)
+    }
+
+    fn write_next_ids(
+        &self,
+        nonce: [u8; 16],
+        unix_ms: u64,
+        write_key_id: fn(&IdFile, DirectoryId) -> Result<()>,
+    ) -> Result<()> {
         let data = self.data.read_id()?.unwrap_or_default();
         let keys = self.keys.read_id()?.unwrap_or_default();
         // Otherwise repeated crashes could raise this directory above one that later replaces it.
         if data.serial > keys.serial {
-            self.keys.write_id(data)?;
+            write_key_id(&self.keys, data)?;
         }
         let serial = unix_ms.max(data.serial.max(keys.serial).saturating_add(1));
         let id = DirectoryId { serial, nonce };
         self.data.write_id(id)?;
-        self.keys.write_id(id)
+        write_key_id(&self.keys, id)
     }
 }

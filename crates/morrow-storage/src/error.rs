@@ -69,6 +69,12 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// Returns whether the volume or the user's quota is full.
+    pub fn is_out_of_space(&self) -> bool {
+        let kinds = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
+        matches!(self, Self::Io { cause, .. } if kinds.contains(&cause.kind()))
+    }
+
     /// Returns the offset at which a file is damaged or unreadable, or `None` for another failure.
     pub(crate) fn get_damage_offset(&self) -> Option<u64> {
         match self {

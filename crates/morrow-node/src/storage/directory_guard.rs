@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use morrow_storage::{DirectoryIds, FileDisk, StorageError, VoteLog, VoteSerial};
+use morrow_storage::{DirectoryIds, Disk, FileDisk, StorageError, VoteLog, VoteSerial};
 use morrow_types::{LogRecord, MemberId, Network};
 use rustix::fs::{Access, access, statfs};
 
@@ -17,9 +17,11 @@ use crate::lock::Mutex;
 /// Limits the age of an undetected backup that has the current vote log, as through a hard link.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Covers the files of an id directory, and a temporary copy of each.
+const MIN_FREE_BYTES: u64 = 32 << 10;
 /// `TMPFS_MAGIC` and `RAMFS_MAGIC` of statfs(2).
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
-const REMEDY: &str = "set id_directory in config.toml to a writable directory that survives restarts, on another volume than the data";
+const REMEDY: &str = "provide a writable directory that survives restarts, on another volume than the data. Mount or link it as `id-directory` beside config.toml, or set id_directory once no earlier release reads that file";
 
 /// Proof that an outdated data directory has been marked as lost state.
 #[derive(Clone)]
@@ -41,7 +43,7 @@ struct State {
 }
 
 /// Returns the id directory of `config`. Fails unless the validator can keep its ids there.
-pub fn check_id_directory(config: &Config) -> Result<PathBuf> {
+fn check_id_directory(config: &Config) -> Result<PathBuf> {
     let key_directory = config.to_key_directory().get_path()?;
     let path = config.id_directory.clone().unwrap_or(key_directory);
     let is_in_memory = |path: &Path| {
@@ -64,6 +66,18 @@ pub fn check_id_directory(config: &Config) -> Result<PathBuf> {
     };
     check().with_context(|| describe_failure(&path))?;
     Ok(path)
+}
+
+/// Like a start, and also fails if the volume is full. A start accepts that, because it may prune there.
+pub fn check_id_space(config: &Config) -> Result<()> {
+    let path = check_id_directory(config)?;
+    let disk = FileDisk::open_read_only(&path)?;
+    ensure!(
+        disk.get_space()?.free_bytes >= MIN_FREE_BYTES && disk.count_free_inodes()? > 1,
+        "the volume of {} is full, so the validator may be unable to record its votes there; free some space",
+        path.display()
+    );
+    Ok(())
 }
 
 fn describe_failure(id_directory: &Path) -> String {
@@ -94,7 +108,13 @@ impl DirectoryGuard {
         let void_outdated_votes = || {
             let ids = guard.open_ids()?;
             if config.id_directory.is_some() {
-                ids.inherit_ids(&guard.open_ids_in(&key_directory)?)?;
+                ids.inherit_ids(&guard.create_ids(FileDisk::open_read_only(&key_directory)?))?;
+            }
+            if ids.is_record_missing()? {
+                tracing::warn!(
+                    id_directory = %guard.0.id_directory.display(),
+                    "the id directory has no record of the earlier votes, so a restored data directory needs --recover. If every start empties it, {REMEDY}"
+                );
             }
             ids.void_outdated_votes()
         };
@@ -174,7 +194,13 @@ impl DirectoryGuard {
 
     fn renew_directory_id(&self) -> Result<(), StorageError> {
         let _lock = self.0.renewal_lock.lock();
-        self.open_ids()?.renew_ids(rand::random(), read_unix_ms())?;
+        match self.open_ids()?.renew_ids(rand::random(), read_unix_ms()) {
+            Err(error) if error.is_out_of_space() => {
+                let disk = FileDisk::open_for_update(&self.0.id_directory)?;
+                (self.create_ids(disk)).renew_ids_in_place(rand::random(), read_unix_ms())?;
+            }
+            result => result?,
+        }
         self.0.has_renewed.store(true, Ordering::Relaxed);
         Ok(())
     }
@@ -192,15 +218,15 @@ impl DirectoryGuard {
     }
 
     fn open_ids(&self) -> Result<DirectoryIds, StorageError> {
-        self.open_ids_in(&self.0.id_directory)
+        Ok(self.create_ids(FileDisk::open_shared(&self.0.id_directory)?))
     }
 
-    fn open_ids_in(&self, id_directory: &Path) -> Result<DirectoryIds, StorageError> {
-        Ok(DirectoryIds::new(
+    fn create_ids(&self, id_disk: FileDisk) -> DirectoryIds {
+        DirectoryIds::new(
             self.0.disk.clone(),
-            Arc::new(FileDisk::open_shared(id_directory)?),
+            Arc::new(id_disk),
             &self.0.network,
             self.0.member.to_address(),
-        ))
+        )
     }
 }

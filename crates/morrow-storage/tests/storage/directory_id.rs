@@ -217,3 +217,15 @@ fn new_id_directory_inherits_the_id_and_the_vote_serial() {
         assert_eq!(is_intact(data, &id_disk), expected);
     }
 }
+
+#[test]
+fn full_key_volume_prevents_no_renewal_in_place_and_no_vote() {
+    let (mut snapshots, keys) = create_vote_history();
+    let data = snapshots.pop().unwrap();
+    let (outdated, ids) = (data.take_snapshot(), create_ids(&data, &keys));
+    keys.set_capacity(Some(keys.get_used_bytes()));
+    assert!(ids.renew_ids([8; 16], 0).unwrap_err().is_out_of_space());
+    ids.renew_ids_in_place([9; 16], 0).unwrap();
+    assert!(is_intact(&data, &keys) && !is_intact(&outdated, &keys));
+    commit_vote(&mut open_vote_log(&data), &keys, 41).unwrap();
+}

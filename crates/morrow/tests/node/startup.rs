@@ -7,6 +7,7 @@ use std::process::Output;
 
 use morrow_keys::SealingConfig;
 use morrow_types::WIRE_FORMAT_VERSION;
+use rustix::io::Errno;
 use rustix::process::Signal;
 
 use crate::disk_shim::DiskShim;
@@ -171,6 +172,7 @@ fn read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade() {
     network.wait_for_renewal("validator-0");
     network.stop_validator(0, Signal::TERM);
     network.run_script("chmod 400 validator-0/*-0; chmod 500 validator-0; mkdir ids");
+    let config = network.read_file("validator-0/config.toml");
     let version = WIRE_FORMAT_VERSION.to_string();
     let check_arguments = ["--check-protocol", &version];
     for (id_directory, cause) in [
@@ -186,7 +188,9 @@ fn read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade() {
             assert_failure(&output, 1, "set id_directory");
         }
     }
-    network.edit_config(0, |it| it.id_directory = Some("../ids".into()));
+    // An earlier release must still load the configuration.
+    network.write_file("validator-0/config.toml", config);
+    network.run_script("cd validator-0; chmod 700 .; ln -s ../ids id-directory; chmod 500 .");
     let mut check = network.create_unprivileged_command(0);
     let output = check.args(check_arguments).output().unwrap();
     assert!(output.status.success(), "{output:?}");
@@ -196,6 +200,20 @@ fn read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade() {
     network.pay_transfers();
     assert!(!network.read_log(0).contains(OUTDATED));
     network.run_script("chmod 700 validator-0");
+}
+
+#[test]
+fn first_vote_of_a_run_needs_no_space_in_the_id_directory() {
+    let (mut network, shim) = (start_voting_network(), DiskShim::compile());
+    network.wait_for_renewal("validator-0");
+    network.stop_validator(0, Signal::TERM);
+    shim.create_trigger();
+    let command = network.create_validator_command(0);
+    network.spawn(0, shim.inject_sync_error(command, "-0.tmp", Errno::NOSPC));
+    network.wait_until_ready(0);
+    network.stop_validator(3, Signal::KILL);
+    network.pay_transfers();
+    assert!(!network.read_log(0).contains("votes are withheld"));
 }
 
 #[test]
