@@ -39,6 +39,11 @@ fn known_issue_failover_adds_no_stall_for_a_bank_that_exceeds_its_lane() {
             - report.service.stage_ms.finalized.get_percentiles().max
     };
     let excesses_ms = Vec::from_iter((1..=8).map(measure_excess_ms));
+    let max_excess_ms = excesses_ms.iter().copied().fold(0.0, f64::max);
+    assert!(
+        max_excess_ms < 5_500.0,
+        "above the documented cost: {excesses_ms:?}"
+    );
     // The other stages take at most a block interval and three rounds.
     assert!(
         excesses_ms.iter().all(|excess_ms| *excess_ms < 1500.0),

@@ -1,7 +1,10 @@
 //! Open bugs. Each test asserts a promise that does not hold yet; `docs/reference/known-issues.md` lists them.
 
+mod common;
+
 use std::sync::LazyLock;
 
+use common::assert_only_check_fails;
 use morrow_sim::{Check, Report, Scenario, run};
 
 fn run_scenario(text: &str) -> Report {
@@ -36,6 +39,7 @@ fn known_issue_link_below_the_live_traffic_falls_behind_again() {
         Scenario::from_toml(include_str!("../scenarios/saturated-lanes.toml")).unwrap();
     scenario.network.ingress_mbit_s = Some(45);
     let report = run(&scenario).unwrap();
+    assert_only_check_fails(&report, Check::NotCaughtUp);
     // The run ends at the first moment without a lag, so the violations alone depend on chance.
     assert!(
         report.violations.is_empty() && report.service.max_durable_lag_ms < 5_000.0,
@@ -47,10 +51,23 @@ fn known_issue_link_below_the_live_traffic_falls_behind_again() {
 #[should_panic(expected = "known issue")]
 fn known_issue_overload_of_slow_links_keeps_the_p99_under_three_seconds() {
     let report = run_scenario(include_str!("../scenarios/slow-validators.toml"));
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
     assert!(
         report.latency_ms.get_percentiles().p99 < 3_000.0,
         "known issue"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_overload_of_slow_links_delays_no_receipt_by_ten_seconds() {
+    let report = run_scenario(include_str!("../scenarios/slow-validators.toml"));
+    let latency = report.latency_ms.get_percentiles();
+    assert!(
+        report.violations.is_empty() && latency.max < 13_000.0,
+        "{latency:?}"
+    );
+    assert!(latency.max < 10_000.0, "known issue");
 }
 
 /// A leader uploads n tips to n peers. These links give 64 validators the delay of 600 at 1 Gbit/s.
@@ -60,6 +77,6 @@ fn known_issue_vote_of_a_leader_does_not_wait_behind_a_large_proposal() {
     let mut scenario = Scenario::generate("honest", 1, 64, 4).unwrap();
     (scenario.load.rate, scenario.network.bandwidth_mbit_s) = (1000, 11);
     let report = run(&scenario).unwrap();
-    let mut checks = report.violations.iter().map(|it| it.check);
-    assert!(checks.all(|it| it != Check::VoteQueued), "known issue");
+    assert_only_check_fails(&report, Check::VoteQueued);
+    assert!(report.violations.is_empty(), "known issue");
 }

@@ -427,6 +427,10 @@ fn resends_after_a_power_cut_avoid_validators_that_hold_stale_transfers() {
 #[should_panic(expected = "drain_ms=")]
 fn known_issue_small_backlog_of_a_power_cut_does_not_collect_at_censors() {
     let drain_ms = measure_drain_after_power_cut_ms(100, 11, Behavior::Honest);
+    assert!(
+        drain_ms <= 4000 + COMMIT_MS,
+        "{drain_ms} ms exceed the documented cost"
+    );
     assert!(drain_ms <= 2000 + COMMIT_MS, "drain_ms={drain_ms}");
 }
 

@@ -232,6 +232,18 @@ fn restart_of_a_quorum_confirms_a_correct_step_of_under_a_day() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_start_of_a_quorum_under_clocks_ahead_expires_no_id_of_the_true_time() {
+    let mut cluster = start_cluster(None);
+    restart_all(&mut cluster, HOUR_MS);
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(60_000);
+    let transfer = create_transfer(&mut cluster, 0);
+    let answer = get_answer(&mut cluster, 0, &transfer);
+    assert_ne!(answer, Answer::Expired, "known issue");
+}
+
+#[test]
 fn restart_with_clocks_ahead_keeps_every_answer_true() {
     let mut cluster = start_cluster(None);
     let (earlier, unsent) = (

@@ -173,15 +173,28 @@ fn next_block_must_extend_the_log_before_a_jump() {
     assert_eq!(cluster.get_status(3).durable_height, height);
 }
 
-/// The peers that hold the forgotten votes restart too, so no answer reveals the rollback.
 #[test]
 fn undeclared_snapshot_of_the_data_directory_casts_no_conflicting_vote() {
+    assert_snapshot_casts_no_conflicting_vote(false);
+}
+
+#[test]
+#[should_panic(expected = "a forgotten vote is contradicted")]
+fn known_issue_undeclared_snapshot_of_the_machine_casts_no_conflicting_vote() {
+    assert_snapshot_casts_no_conflicting_vote(true);
+}
+
+/// The peers that hold the forgotten votes restart too, so no answer reveals the rollback.
+fn assert_snapshot_casts_no_conflicting_vote(includes_keys: bool) {
     let mut cluster = start_cluster();
     cluster.cut_power(3);
     let backups = take_backups(&cluster);
     let [data, keys] = [cluster.nodes[0].disk.clone(), Default::default()].map(std::sync::Arc::new);
     let ids = morrow_storage::DirectoryIds::new(data, keys, &cluster.network, ValidatorIndex(0));
-    ids.renew_ids([1; 16], 0).unwrap();
+    // Keys that are rolled back with the data lack every id after the snapshot.
+    if !includes_keys {
+        ids.renew_ids([1; 16], 0).unwrap();
+    }
     order_transfer(&mut cluster);
     cluster.run_for(5000);
     stop_all(&mut cluster);
@@ -197,7 +210,10 @@ fn undeclared_snapshot_of_the_data_directory_casts_no_conflicting_vote() {
     cluster.run_for(10_000);
     let votes = cluster.list_votes(0);
     let is_contradicted = |old: &Subject| votes.iter().any(|vote| vote.conflicts_with(old));
-    assert!(!forgotten_votes.iter().any(is_contradicted));
+    assert!(
+        !forgotten_votes.iter().any(is_contradicted),
+        "a forgotten vote is contradicted"
+    );
 }
 
 /// Validator 3 keeps the original log, and returns after the others have made `fork_ms` of another.

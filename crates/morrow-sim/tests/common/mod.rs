@@ -50,6 +50,12 @@ pub fn sweep_without_violation(
     summary
 }
 
+/// Lets an expected failure tell its own `check` from a fork, a lost block or a halt.
+pub fn assert_only_check_fails(report: &Report, check: Check) {
+    let other = report.violations.iter().find(|it| it.check != check);
+    assert!(other.is_none(), "an unexpected check has failed: {other:?}");
+}
+
 pub fn has_failed_check(report: &Report, check: &str) -> bool {
     let check: Check = check.parse().expect("no check has this name");
     report

@@ -548,13 +548,23 @@ fn export_names_retention_if_that_deletes_its_blocks() {
 
 #[test]
 fn flood_of_one_lane_fills_no_disk_with_a_retention_period() {
+    assert_flood_fills_no_disk(create_options(100_000));
+}
+
+#[test]
+#[should_panic(expected = "one lane stops the validator")]
+fn known_issue_flood_of_one_lane_fills_no_disk_without_retention() {
+    assert_flood_fills_no_disk(Options::default());
+}
+
+fn assert_flood_fills_no_disk(options: Options) {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     disk.set_capacity(Some(8 << 20));
-    let mut opened = open_disk(&disk, create_options(100_000)).unwrap();
+    let mut opened = open_disk(&disk, options).unwrap();
     for _ in 0..400 {
         let batch = chain.add_batch(3, 10, morrow_types::MAX_MEMO_BYTES);
         write_records(&mut opened, &[batch, chain.add_block(1_000)]);
         let level = opened.reader.check_space().unwrap().0;
-        assert_ne!(level, SpaceLevel::Exhausted,);
+        assert_ne!(level, SpaceLevel::Exhausted, "one lane stops the validator");
     }
 }

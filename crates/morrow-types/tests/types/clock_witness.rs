@@ -195,6 +195,12 @@ fn block_time_follows_a_step_up_to_the_budget() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_block_time_follows_no_wrong_step_within_the_budget() {
+    assert_eq!(Log::start(0).add_blocks(1, BUDGET_MS), 0, "known issue");
+}
+
+#[test]
 fn early_ids_have_a_limit() {
     assert!(ClockState::has_early_capacity(CREATED_MS, |_| (1 << 24) - 1));
     assert!(!ClockState::has_early_capacity(CREATED_MS, |_| 1 << 24));
