@@ -96,6 +96,20 @@ def test_only_the_answer_to_a_repeated_request_is_no_refusal(proxy: Proxy, path:
         assert status in (502, 503)
 
 
+def test_failure_of_a_gateway_is_answered_on_a_reused_connection(proxy: Proxy) -> None:
+    """A library may silently repeat a request whose connection closes without an answer."""
+    with (
+        replace_first_gateway(proxy, ready_status=200) as request_paths,
+        requests.Session() as session,
+    ):
+        certificate = proxy.get_credential_paths("proxy")[0]
+        while not request_paths:
+            session.get(proxy.gateway_url + "/readyz", verify=certificate)
+            for _ in range(2):
+                response = session.post(proxy.gateway_url + "/v1/batches", verify=certificate)
+                assert response.status_code in (401, 502, 503)
+
+
 def test_gateway_that_is_not_ready_gets_no_payment(proxy: Proxy) -> None:
     with replace_first_gateway(proxy, ready_status=503) as request_paths:
 
