@@ -8,6 +8,7 @@
 //! cards/                           the secrets of cards
 //! group-keys-NETWORK.json          the public group keys that the member has verified
 //! member-record                    a copy of the member's public record
+//! offline-change.json              see [`crate::OfflineChange`]
 //! retained-identity.key            the identity key, while the member lacks its current share
 //! backed-up-files.json             the secret files of the last run of `backup_command`
 //! directory-id-*, vote-serial-*    public records of the votes, unless `id_directory` is set

@@ -69,6 +69,7 @@ impl Setup {
             generation: self.genesis.get_latest_generation().cloned(),
             recover: false,
             min_epoch: 0,
+            max_epoch: self.keyring.max_epoch,
             protocol: ProtocolSupport {
                 version: get_protocol_version(),
                 can_switch_to: Box::new(move |version| releases.can_switch_to(version)),

@@ -129,7 +129,7 @@ impl Configuration {
     }
 
     /// Checks that the group key has a share for each member, and the safe quorum that `change` names.
-    pub(crate) fn validate_sharing(&self) -> Result<(), ChangeError> {
+    pub fn validate_sharing(&self) -> Result<(), ChangeError> {
         let (member_count, quorum) = (self.change.members.len(), self.get_quorum());
         check_equal(
             "public share count",

@@ -234,6 +234,13 @@ impl TrustTable {
         })
     }
 
+    /// Returns whether `header` is the handover that has introduced the key of a row.
+    pub fn lists_handover(&self, header: &LogHeader) -> bool {
+        let row = self.get_row(header.height.plus(1));
+        (row.epoch, row.configuration) == (header.view.get_epoch(), header.proposal)
+            && row.previous == header.compute_digest()
+    }
+
     /// Returns the block time at which the row of `height` ended, unless it is the last row.
     pub fn get_retirement_ms(&self, height: Height) -> Option<u64> {
         let next_row = self.rows.get(self.find_row_index(height) + 1);

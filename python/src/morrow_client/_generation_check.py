@@ -163,7 +163,9 @@ class GenerationCheck:
             ready_count += status.is_ready
             # It allows for an error of the local clock, once every node has had its chance.
             has_recent_tip |= status.is_ready and tip_age_s <= _MAX_CHECK_LIFETIME_S
-            if tip_age_s <= self._get_lifetime_s() or ready_count > fault_count:
+            # The last block of a stopped node looks new whenever the local clock passes its time.
+            is_live = status.is_ready and tip_age_s <= self._get_lifetime_s()
+            if is_live or ready_count > fault_count:
                 return True
         return has_recent_tip or answer_count > fault_count or len(self._connections) == 1
 

@@ -1,11 +1,13 @@
 //! Writes a card: the public keys with which a member receives its next share.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
 use morrow_client::NodeList;
 use morrow_crypto::{PublicKey, SigningKey};
 use morrow_dkg::{Card, ChangeCard, MemberSecret};
 use morrow_keys::{CardRole, CardSecret, list_card_files};
-use morrow_types::{Change, EpochMember, MemberId};
+use morrow_types::{Change, Configuration, EpochMember, MemberId};
 
 use super::joiner::save_node_list;
 use super::{AdminSigner, EpochSource, KeyStore};
@@ -36,6 +38,8 @@ pub struct CardDraft<'a> {
     /// In the order of [`CARD_ROLES`].
     secrets: [CardSecret; 2],
     epoch: u64,
+    /// The configuration that an offline change replaces.
+    offline_parent: Option<Arc<Configuration>>,
     nodes: Option<NodeList>,
 }
 
@@ -112,6 +116,8 @@ impl<'a> CardDraft<'a> {
             card,
             secrets,
             epoch: current.change.epoch,
+            offline_parent: matches!(source, EpochSource::DataDirectory { .. })
+                .then(|| current.clone()),
             nodes: request.nodes,
         })
     }
@@ -119,6 +125,9 @@ impl<'a> CardDraft<'a> {
     /// Stores the secrets and returns the card, which lacks its signature for [`AdminSigner::External`].
     pub fn store_secrets(self) -> Result<ChangeCard> {
         self.store.reserve_directory()?;
+        if let Some(parent) = self.offline_parent {
+            self.store.record_offline_change(parent)?;
+        }
         if let (None, Some(nodes)) = (self.card.member, self.nodes) {
             save_node_list(self.store, nodes)?;
         }

@@ -28,6 +28,49 @@ pub fn load_change(
     genesis: &Genesis,
     verifier: &LogVerifier,
 ) -> Result<ProposedChange> {
+    read_change_file(channel, |file| Ok(file.verify(genesis, verifier)?))
+}
+
+/// Like [`load_change`]. The change needs no handover if it replaces `parent`, or the configuration of
+/// the genesis file's latest generation.
+pub fn load_offline_change(
+    channel: &Path,
+    genesis: &Genesis,
+    verifier: &LogVerifier,
+    parent: Option<&Arc<Configuration>>,
+) -> Result<ProposedChange> {
+    let generation = genesis.get_latest_generation();
+    let parents = parent
+        .into_iter()
+        .chain(generation.map(|it| &it.configuration));
+    read_change_file(channel, |file| {
+        verify_change_file(file, genesis, verifier, parents)
+    })
+}
+
+pub(super) fn verify_change_file<'a>(
+    file: ChangeFile,
+    genesis: &Genesis,
+    verifier: &LogVerifier,
+    trusted_parents: impl IntoIterator<Item = &'a Arc<Configuration>>,
+) -> Result<ProposedChange> {
+    if file.parent.is_some() || file.change.epoch == 1 {
+        return Ok(file.verify(genesis, verifier)?);
+    }
+    let parent = (trusted_parents.into_iter())
+        .find(|it| it.compute_digest() == file.change.parent)
+        .context("no handover proves the configuration that it replaces; pass that file as --configuration to `card` and `approve`")?;
+    Ok(ProposedChange::new(
+        parent.clone(),
+        file.change,
+        &file.cards,
+    )?)
+}
+
+fn read_change_file(
+    channel: &Path,
+    verify: impl FnOnce(ChangeFile) -> Result<ProposedChange>,
+) -> Result<ProposedChange> {
     let (path, max_bytes) = (channel.join(CHANGE_FILE_NAME), MAX_TEXT_FILE_BYTES as usize);
     let bytes = read_untrusted_file(&path, max_bytes + 1)
         .with_context(|| format!("cannot load {}", path.display()))?;
@@ -40,8 +83,7 @@ pub fn load_change(
         // The cards of a resharing do not parse, which would hide the cause.
         let ChangeField { change } = serde_json::from_slice(bytes)?;
         ensure!(!change.is_resharing(), ChangeError::ObsoleteResharing);
-        let file: ChangeFile = serde_json::from_slice(bytes)?;
-        Ok(file.verify(genesis, verifier)?)
+        verify(serde_json::from_slice(bytes)?)
     };
     parse().with_context(|| format!("invalid change in {}", path.display()))
 }

@@ -13,14 +13,15 @@ use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::Digest;
 use morrow_dkg::{ProposedChange, Roster};
 use morrow_keys::{
-    KeyDirectory, MemberKeys, StoredIdentity, get_share_label, list_card_files, load_group_keys,
+    KeyDirectory, MemberKeys, OfflineChange, StoredIdentity, get_share_label, list_card_files,
+    load_group_keys,
 };
 use morrow_node::{ArchiveConfig, Config};
 use morrow_storage::{FileDisk, read_epochs};
 use morrow_types::{Change, Configuration, EpochRecord, Genesis, Handover, LogVerifier};
 use serde::{Deserialize, Serialize};
 
-use super::change_file::{load_change, read_decided_configuration};
+use super::change_file::{load_change, load_offline_change, read_decided_configuration};
 use super::network::get_configuration;
 use crate::files::{delete_file, format_json, load_json, replace_file};
 use crate::member_directory::{MemberDirectory, MemberState};
@@ -158,7 +159,12 @@ impl KeyStore {
     pub(super) fn load_change(&self, channel: &Path) -> Result<LocalChange> {
         // This comes first, so that no retired key can certify the parent of the change.
         let latest = self.read_latest_configuration()?;
-        let proposed = load_change(channel, &self.genesis, &self.verifier)?;
+        let proposed = match OfflineChange::load(&self.key_directory, &self.genesis)? {
+            Some(it) => {
+                load_offline_change(channel, &self.genesis, &self.verifier, Some(&it.parent))
+            }
+            None => load_change(channel, &self.genesis, &self.verifier),
+        }?;
         let epoch = proposed.change.epoch;
         let change = LocalChange {
             proposed,
@@ -193,6 +199,13 @@ impl KeyStore {
     pub(super) fn reserve_directory(&self) -> Result<()> {
         MemberKeys::reserve_directory(&self.key_directory, self.genesis.to_network().id)?;
         self.keys.mark_genesis_share(&self.key_directory)
+    }
+
+    /// Records that the member replaces the group key of `parent` without the network.
+    pub(super) fn record_offline_change(&self, parent: Arc<Configuration>) -> Result<()> {
+        let generation = self.genesis.to_network().generation;
+        let text = format_json(&OfflineChange { generation, parent })?;
+        replace_file(&self.directory, OfflineChange::FILE_NAME, text.as_bytes())
     }
 
     /// Locks and loads this member's state in the ceremony of `change`, which would start `epoch`.

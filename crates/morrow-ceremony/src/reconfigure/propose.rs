@@ -9,9 +9,8 @@ use morrow_keys::create_public_file;
 use morrow_types::{Change, Configuration, EpochMember, LanePolicy, MemberCards, MemberId};
 
 use super::EpochSource;
-use super::change_file::CHANGE_FILE_NAME;
+use super::change_file::{CHANGE_FILE_NAME, verify_change_file};
 use super::history::check_history;
-use super::network::get_configuration;
 use crate::InvalidArgument;
 use crate::files::{format_json, load_json};
 
@@ -66,8 +65,7 @@ pub(super) fn draft_change(
     request: &ChangeRequest,
     get_cards: impl FnOnce(&Configuration) -> Result<Vec<ChangeCard>>,
 ) -> Result<(ChangeFile, ProposedChange)> {
-    let parent = source.fetch_handover()?;
-    let current = get_configuration(source.get_genesis(), parent.as_deref());
+    let (current, parent) = source.fetch_parent()?;
     let cards = get_cards(&current)?;
     let mut change = current.create_change();
     for &id in &request.removed_members {
@@ -110,9 +108,12 @@ pub(super) fn draft_change(
         parent,
         cards,
     };
-    let proposed = file
-        .clone()
-        .verify(source.get_genesis(), source.get_verifier())?;
+    let proposed = verify_change_file(
+        file.clone(),
+        source.get_genesis(),
+        source.get_verifier(),
+        [&current],
+    )?;
     if let EpochSource::Network(network) = source
         && !request.allows_history_loss
     {

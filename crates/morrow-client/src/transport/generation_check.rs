@@ -261,7 +261,15 @@ impl EpochTracker {
                 }
                 _ => None,
             };
-            (answer, tip_age.unwrap_or(Duration::MAX))
+            // The last block of a stopped node looks new whenever the local clock passes its time.
+            let is_ready = matches!(
+                answer,
+                Some(NodeAnswer::SameGeneration { is_ready: true, .. })
+            );
+            (
+                answer,
+                tip_age.filter(|_| is_ready).unwrap_or(Duration::MAX),
+            )
         });
         let node_count = self.headers.connectors.len();
         let threshold = node_count.min(get_fault_count(node_count).max(1) + 1);
@@ -274,7 +282,7 @@ impl EpochTracker {
                     answer_count += 1;
                     ready_count += usize::from(is_ready);
                     // It allows for an error of the local clock, once every node has had its chance.
-                    has_recent_tip |= is_ready && tip_age <= MAX_CHECK_LIFETIME;
+                    has_recent_tip |= tip_age <= MAX_CHECK_LIFETIME;
                 }
                 Some(NodeAnswer::OtherGeneration(id)) => *other_counts.entry(id).or_default() += 1,
                 None => {}

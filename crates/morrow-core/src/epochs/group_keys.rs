@@ -12,8 +12,18 @@ impl EpochManager {
     /// Adopts the keys of the verified `handover`. Returns false if its epoch must not be entered.
     pub(super) fn adopt_group_keys(&self, handover: &Handover) -> bool {
         let verifier = &self.setup.log_verifier;
-        // Retired shares can forge a handover into any epoch before the last known key.
-        let is_retired = handover.get_epoch() < verifier.get_table().get_last_row().epoch;
+        let (table, epoch) = (verifier.get_table(), handover.get_epoch());
+        if self
+            .setup
+            .max_epoch
+            .is_some_and(|max_epoch| epoch > max_epoch)
+        {
+            return false;
+        }
+        // Retired shares can forge a handover into any epoch before the last known key, except one
+        // whose digest a row has. That epoch's blocks may be all that a disaster has left.
+        let is_retired =
+            epoch < table.get_last_row().epoch && !table.lists_handover(&handover.certified.header);
         (!is_retired
             || handover
                 .configuration

@@ -201,6 +201,7 @@ impl Cluster {
             generation: None,
             recover: false,
             min_epoch: 0,
+            max_epoch: None,
             protocol: Default::default(),
             retention_ms: self.storage_options.retention_ms,
             genesis: self.genesis.clone(),

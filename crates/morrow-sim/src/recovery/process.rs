@@ -110,6 +110,7 @@ impl Node {
             seed,
             recover: false,
             min_epoch: 0,
+            max_epoch: None,
             protocol: Default::default(),
             retention_ms: options.retention_ms,
             keyring: Arc::new(MemberKeyring {

@@ -41,6 +41,7 @@ impl World<'_, '_> {
             generation: None,
             recover: state.recover,
             min_epoch: 0,
+            max_epoch: None,
             protocol: state.binary.to_protocol_support(),
             retention_ms: scenario.protocol.retention_ms,
             genesis: self.keys.genesis.clone(),

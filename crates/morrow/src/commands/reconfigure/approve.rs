@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use morrow_ceremony::reconfigure::{
-    PendingChange, RemoteDocuments, approve_change, describe_change, load_change,
-    load_pending_change,
+    PendingChange, RemoteDocuments, approve_change, describe_change, load_configuration,
+    load_offline_change, load_pending_change,
 };
 use morrow_crypto::Digest;
 
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Ask no validator whether the change is pending, for the fresh key of `morrow recover`
     #[arg(long, group = "addresses", requires = "channel")]
     offline: bool,
+    /// With --offline: the current epochs/DIGEST/configuration.json, if the data directories precede it
+    #[arg(long, value_name = "FILE", requires = "offline")]
+    configuration: Option<PathBuf>,
     #[command(flatten)]
     signer: SignerArguments,
     #[command(flatten)]
@@ -65,7 +68,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
 fn approve_in_channel(arguments: &Arguments, channel: &Path) -> Result<()> {
     let proposed = if arguments.offline {
         let (genesis, verifier) = arguments.connection.load_genesis()?;
-        load_change(channel, &genesis, &verifier)?
+        let parent = (arguments.configuration.as_ref()).map(|it| load_configuration(it, &genesis));
+        load_offline_change(channel, &genesis, &verifier, parent.transpose()?.as_ref())?
     } else {
         load_pending_change(channel, &open_network(&arguments.connection)?)?
     };

@@ -42,6 +42,9 @@ pub struct Arguments {
     /// Take the current epoch from the data directory, for the fresh key of `morrow recover`
     #[arg(long, group = "addresses")]
     offline: bool,
+    /// With --offline: the current epochs/DIGEST/configuration.json, if the data directories precede it
+    #[arg(long, value_name = "FILE", requires = "offline")]
+    configuration: Option<PathBuf>,
     /// Replace the identity key
     #[arg(long)]
     new_identity: bool,
@@ -62,6 +65,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         KeyStore::open(&arguments.config)?,
         open_epoch_source(
             arguments.offline.then_some(&arguments.config),
+            arguments.configuration.as_deref(),
             &arguments.connection,
         )?,
     );

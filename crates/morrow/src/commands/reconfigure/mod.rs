@@ -85,10 +85,11 @@ pub(super) fn open_network(connection: &ConnectionArguments) -> Result<RunningNe
 /// `offline_config` is the value of `--config`, if `--offline` is set.
 fn open_epoch_source(
     offline_config: Option<&Path>,
+    configuration_path: Option<&Path>,
     connection: &ConnectionArguments,
 ) -> Result<EpochSource> {
     Ok(match offline_config {
-        Some(path) => EpochSource::DataDirectory(KeyStore::open(path)?.into()),
+        Some(path) => EpochSource::from_member_files(KeyStore::open(path)?, configuration_path)?,
         None => EpochSource::Network(open_network(connection)?.into()),
     })
 }

@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Take the current epoch from the data directory, for the fresh key of `morrow recover`
     #[arg(long, group = "addresses", requires_all = ["config", "channel"])]
     offline: bool,
+    /// With --offline: the current epochs/DIGEST/configuration.json, if the data directories precede it
+    #[arg(long, value_name = "FILE", requires = "offline")]
+    configuration: Option<PathBuf>,
     /// The configuration file of the proposer's validator
     #[arg(long, value_name = "FILE", required_unless_present = "channel")]
     config: Option<PathBuf>,
@@ -94,7 +97,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let (config, connection) = (arguments.config.as_deref(), &arguments.connection);
     let proposed = if let Some(channel) = &arguments.channel {
-        let source = open_epoch_source(config.filter(|_| arguments.offline), connection)?;
+        let source = open_epoch_source(
+            config.filter(|_| arguments.offline),
+            arguments.configuration.as_deref(),
+            connection,
+        )?;
         propose_change(&source, channel, &request)?
     } else {
         let has_fresh_key = arguments.refresh

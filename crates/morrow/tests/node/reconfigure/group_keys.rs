@@ -3,7 +3,7 @@
 use morrow_crypto::GroupKey;
 use morrow_types::{Configuration, Generation, Genesis};
 
-use crate::support::TestNetwork;
+use crate::support::{TestNetwork, assert_failure};
 
 impl TestNetwork {
     /// Returns the group key of the member's only share after that of genesis.
@@ -117,6 +117,23 @@ fn find_certified_tip(network: &TestNetwork) -> Option<u64> {
     durable_height.filter(|_| durable_height >= voted_height)
 }
 
+const ADMIN_FLAG: &str = "--admin-key admin-{id}.key";
+
+fn separate_admin_keys(network: &TestNetwork) {
+    network.run_script("for id in 0 1 2 3; do morrow keygen --output admin-$id.key; done");
+    let admin = ADMIN_FLAG;
+    network.run_members(
+        0..4,
+        &format!("card --directory . --output {{id}}.json {admin}"),
+    );
+    network.run_script("morrow reconfigure propose --directory . --channel first ?.json");
+    network.approve_change(0..4, "first");
+    network.complete_ceremony(0..4, "first");
+    network.run_members(0..4, "finish --channel first");
+    network.run_members(0..4, &format!("ready --channel first {admin}"));
+    network.read_output("reconfigure submit --directory . --channel first --wait 90");
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum StopTime {
     BetweenBlocks,
@@ -137,18 +154,8 @@ async fn generation_with_a_fresh_key_follows_a_stop_at_any_time() {
 /// After a stop between blocks, the recovery needs no import and abandons no block.
 async fn check_generation_with_fresh_key(stop_time: StopTime) {
     let mut network = TestNetwork::start(&[]);
-    network.run_script("for id in 0 1 2 3; do morrow keygen --output admin-$id.key; done");
-    let admin = "--admin-key admin-{id}.key";
-    network.run_members(
-        0..4,
-        &format!("card --directory . --output {{id}}.json {admin}"),
-    );
-    network.run_script("morrow reconfigure propose --directory . --channel first ?.json");
-    network.approve_change(0..4, "first");
-    network.complete_ceremony(0..4, "first");
-    network.run_members(0..4, "finish --channel first");
-    network.run_members(0..4, &format!("ready --channel first {admin}"));
-    network.read_output("reconfigure submit --directory . --channel first --wait 90");
+    separate_admin_keys(&network);
+    let admin = ADMIN_FLAG;
     let old_receipt = network.submit_with_generated_id().await;
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
     let lost_key = network.read_stored_group_key(0);
@@ -257,4 +264,102 @@ async fn network_changes_its_key_again_after_a_generation_that_abandons_a_refres
             [kept, lost, latest].map(|it| verifier.verify_certified(&it.certified).is_ok());
         assert_eq!(verdicts, [true, false, true]);
     }
+}
+
+/// The data precedes the admin keys, and is two epochs behind the shares.
+#[test]
+fn fresh_key_replaces_a_configuration_that_no_data_directory_has() {
+    let mut network = TestNetwork::start(&[]);
+    network.change_parameters("parameters");
+    separate_admin_keys(&network);
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.terminate_validators(0..4);
+    network.run_script(
+        "rm -r validator-?/data; cp validator-0/epochs/*/configuration.json current.json",
+    );
+    network.run_script(
+        "find validator-[23] -mindepth 1 -maxdepth 1 ! -name config.toml -exec rm -r {} +",
+    );
+    let refusal = network.run_client(
+        "reconfigure card --offline --genesis genesis.json --output 0.json --config validator-0/config.toml",
+    );
+    assert_failure(&refusal, 1, "configuration.json as --configuration");
+
+    let offline = "--offline --genesis genesis.json --configuration current.json";
+    let card = format!("card {offline} --output {{id}}.json {ADMIN_FLAG}");
+    network.run_members(0..2, &card);
+    network.run_members(2..4, &format!("{card} --member {{id}} --new-identity"));
+    let description = network.run_script(&format!(
+        "morrow reconfigure propose {offline} --config validator-0/config.toml --channel c ?.json"
+    ));
+    let digest = description.split_whitespace().last().unwrap();
+    let approve = format!("approve {offline} --channel c --digest {digest}");
+    network.run_members(0..2, &format!("{approve} {ADMIN_FLAG}"));
+    network.read_output(&format!(
+        "reconfigure {approve} --member 2 --admin-key admin-2.key"
+    ));
+    network.complete_ceremony(0..4, "c");
+    network.run_members(0..4, "finish --channel c");
+    let run_step = |step: &str| {
+        network.run_script(&format!(
+            "for id in 0 1 2 3; do morrow recover {step} --channel r --config validator-$id/config.toml; done"
+        ))
+    };
+    run_step("prepare");
+    let description = network.run_script(
+        "morrow recover propose --genesis genesis.json --channel r --configuration validator-3/epochs/*/configuration.json",
+    );
+    let id = description.split_whitespace().last().unwrap();
+    run_step(&format!("approve --id {id} --admin-key admin-$id.key"));
+    run_step(&format!("install --id {id}"));
+    network.start_validators(0..4);
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+}
+
+/// The refresh stands for a handover that a thief of the group key has certified.
+#[test]
+fn member_with_an_offline_card_enters_no_later_epoch_and_erases_nothing() {
+    let mut network = TestNetwork::start(&[]);
+    network.terminate_validators(3..4);
+    network.run_script("cp -a validator-3 backup");
+    network.start_validators(3..4);
+    network.read_output("reconfigure rehearse --directory . --timeout 90");
+    network.terminate_validators(3..4);
+    network.run_script("rm -r validator-3; mv backup validator-3");
+    network.run_members(
+        3..4,
+        "card --offline --genesis genesis.json --output card.json",
+    );
+    let list_secrets =
+        |network: &TestNetwork| network.run_script("ls validator-3/*.key validator-3/cards");
+    let (secrets, height) = (
+        list_secrets(&network),
+        network.get_metric(0, "morrow_durable_height"),
+    );
+    network.spawn(3, network.create_validator_command(3));
+    network.read_blocks(0, height as u64 + 50);
+    assert_eq!(network.get_metric(3, "morrow_epoch"), 0.0);
+    assert_eq!(list_secrets(&network), secrets);
+
+    network.terminate_validators(3..4);
+    network.run_script("rm validator-3/offline-change.json");
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_metric(3, "morrow_epoch", 1.0);
+}
+
+#[test]
+fn wiped_members_fetch_the_only_backup_although_it_precedes_the_group_key() {
+    let mut network = TestNetwork::start(&[]);
+    let refresh_key = |network: &TestNetwork| {
+        network.read_output("reconfigure rehearse --directory . --timeout 90");
+        (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    };
+    refresh_key(&network);
+    network.terminate_validators(0..1);
+    network.run_script("cp -a validator-0/data backup");
+    network.start_validators(0..1);
+    refresh_key(&network);
+    network.terminate_validators(0..4);
+    network.run_script("rm -r validator-?/data; mv backup validator-0/data");
+    network.start_new_generation();
 }
