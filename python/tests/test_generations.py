@@ -139,6 +139,18 @@ def test_old_block_needs_a_check_unless_one_node_is_listed(mock: MockNetwork) ->
     assert list(mock.create_client(1).follow(1, 3)) == expected
 
 
+def test_last_block_of_an_unready_node_confirms_nothing(mock: MockNetwork) -> None:
+    append_old_blocks(mock)
+    mock.log.start_ms += 3_600_000
+    mock.log.append_block([])
+    serve_log(mock, mock.validators)
+    mock.validators[0].status.is_ready = False
+    for validator in mock.validators[1:]:
+        validator.server.stop(None).wait()
+    with pytest.raises(UnavailableError, match="too few"):
+        next(mock.create_client().follow(1, 1, unavailable_timeout_s=1))
+
+
 def test_log_that_lists_a_recovery_is_refused_until_it_has_a_generation(mock: MockNetwork) -> None:
     append_old_blocks(mock)
     mock.log.lane_indexes = [0] * (4 + 8) + [0, 3, 1000]

@@ -31,6 +31,10 @@ pub enum RecoveryError {
         durable_height: Height,
         voted_height: Height,
     },
+    #[error(
+        "the generation's approvals are by other admin keys than the kept block's, so its proposer may have invented them; if a later change has replaced those keys, pass its configuration.json from a member that you trust as --configuration"
+    )]
+    UnknownAdmins,
     #[error("the vote log is not prepared for a recovery")]
     NotPrepared,
     #[error("the generation does not list this member's current report")]

@@ -20,6 +20,7 @@
 //! | A copied or restored vote log casts no vote until a quorum of intact peers has answered. | The original may have voted since. | `resume-copies` |
 //! | A height selects the only generation that can certify it. | Abandoned blocks have valid signatures. | `any-generation` |
 //! | An admin neither approves nor installs a generation below a block that its validator holds or can sequence. | Hostile members may be alone in having a certificate. Its voters include an honest member of every quorum. | `ignore-stored-votes` |
+//! | An installation counts only the admin keys of a configuration that it already knows. | The proposer writes the list of admin keys. | |
 //! | A prepared validator takes blocks and casts stored votes only up to a height that its admin has named or approved. | Hostile members could release lost blocks one at a time, to void each proposal. | `follow-after-prepare` |
 //! | Only a vote log that holds the member's nonce from the document starts intact. | A member that installs again after a loss could vote twice. The nonces also give two restores of one backup different ids. | `vote-log-at-install` |
 //! | The first block has the proposer's time, which approvers check. | Ids that abandoned blocks had expired must stay expired. | `reset-block-time` |
@@ -45,6 +46,7 @@
 //! Verifiers refuse all other old blocks. A bound is wider if its block is pruned or precedes the
 //! last 16 recoveries, and wrong clocks can defeat it.
 
+mod admins;
 mod entry;
 mod error;
 mod proposal;
@@ -53,6 +55,7 @@ mod segments;
 mod validator;
 mod voted_height;
 
+pub use admins::check_admins;
 pub use entry::enter_generation;
 pub use error::RecoveryError;
 pub use proposal::{ProposalOptions, is_repeated_proposal, propose_generation};

@@ -70,7 +70,9 @@ pub fn propose_generation(
         parent: network.generation,
         kept: kept.and_then(|it| it.last_block.clone()),
         min_timestamp_ms: last_timestamp_ms + 1,
-        kept_segments: kept.map_or(Vec::new(), |it| choose_segments(&reports, it)),
+        kept_segments: kept.map_or(Vec::new(), |it| {
+            choose_segments(&reports, it, &configuration)
+        }),
         sender_indexes: options.sender_indexes.clone(),
         reports: Vec::from_iter(
             summaries.filter(|it| configuration.change.find_index(it.member).is_some()),
@@ -140,6 +142,7 @@ fn find_handover(reports: &[&Report], header: &LogHeader) -> Option<Arc<Handover
     let count_votes = |handover: &Arc<Handover>| {
         (reports.iter())
             .filter(|it| it.get_last_header() == Some(header))
+            .filter(|it| is_member(it, &handover.configuration))
             .filter_map(|it| it.handover.as_ref())
             .filter(|it| it.certified == handover.certified)
             .count()
@@ -150,12 +153,32 @@ fn find_handover(reports: &[&Report], header: &LogHeader) -> Option<Arc<Handover
 }
 
 /// No certificate covers the segments, so the reports that end with the block of `kept` vote on them.
-fn choose_segments(reports: &[&Report], kept: &Report) -> Vec<KeptSegment> {
-    let candidates = (reports.iter())
-        .filter(|it| it.last_block == kept.last_block)
-        .map(|it| &it.segments);
-    let count_votes = |segments: &_| candidates.clone().filter(|it| it == segments).count();
-    (candidates.clone().max_by_key(count_votes).cloned()).unwrap_or_default()
+fn choose_segments(
+    reports: &[&Report],
+    kept: &Report,
+    configuration: &Configuration,
+) -> Vec<KeptSegment> {
+    let candidates = (reports.iter()).filter(|it| it.last_block == kept.last_block);
+    let voters = candidates.clone().filter(|it| is_member(it, configuration));
+    let count_votes = |segments: &&Vec<_>| {
+        voters
+            .clone()
+            .filter(|it| it.segments == **segments)
+            .count()
+    };
+    (candidates
+        .map(|it| &it.segments)
+        .max_by_key(count_votes)
+        .cloned())
+    .unwrap_or_default()
+}
+
+/// Anyone can write a report under an unused id.
+fn is_member(report: &Report, configuration: &Configuration) -> bool {
+    configuration
+        .change
+        .find_index(report.summary.member)
+        .is_some()
 }
 
 /// Returns the lowest height above which a quorum has cast no stored vote.

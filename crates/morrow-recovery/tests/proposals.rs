@@ -227,3 +227,37 @@ fn preparation_under_a_clock_that_is_ahead_delays_the_approval_only_by_one_wait(
     (fixture.check_proposal_at(&fixture.generation, CORRECT_MS + 1000 * remaining_seconds))
         .unwrap();
 }
+
+#[test]
+fn approvals_by_invented_admin_keys_do_not_count() {
+    let fixture = Fixture::new();
+    let keys = [0, 1, 2, 3].map(|seed| morrow_crypto::SigningKey::from_seed([seed; 32]));
+    let mut generation = fixture.generation.clone();
+    for (member, key) in get_change(&mut generation).members.iter_mut().zip(&keys) {
+        member.admin_key = key.public_key();
+    }
+    let approvals = Vec::from_iter((0..).zip(&keys).map(|(id, key)| AdminSignature {
+        member: MemberId(id),
+        signature: key.sign(&generation.get_approval_message()),
+    }));
+    let (signed, verifier) = (
+        SignedGeneration {
+            generation,
+            approvals,
+        },
+        create_verifier(&fixture.genesis),
+    );
+    signed.verify().unwrap();
+    let result = check_admins(&signed, &fixture.genesis, &verifier, None);
+    assert!(
+        matches!(result, Err(RecoveryError::UnknownAdmins)),
+        "{result:?}"
+    );
+    check_admins(
+        &signed,
+        &fixture.genesis,
+        &verifier,
+        [&*signed.generation.configuration],
+    )
+    .unwrap();
+}

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use morrow_crypto::Digest;
 use morrow_keys::OfflineChange;
 use morrow_types::{Change, Configuration, Genesis, Handover, LogVerifier};
 
@@ -25,9 +26,9 @@ pub enum EpochSource {
 }
 
 /// Reads a `configuration.json` of a key directory. Nothing certifies it, so the operator vouches for it.
-pub fn load_configuration(path: &Path, genesis: &Genesis) -> Result<Arc<Configuration>> {
+pub fn load_configuration(path: &Path, network: Digest) -> Result<Arc<Configuration>> {
     load_json(path, "configuration", |configuration: Configuration| {
-        let (actual, expected) = (configuration.change.network, genesis.to_network().id);
+        let (actual, expected) = (configuration.change.network, network);
         ensure!(
             actual == expected,
             "it belongs to network {actual}, expected {expected}"
@@ -48,7 +49,7 @@ impl EpochSource {
             .filter(|it| it.change.epoch > stored.change.epoch)
             .unwrap_or_else(|| stored.clone());
         if let Some(path) = configuration_path {
-            let named = load_configuration(path, &store.genesis)?;
+            let named = load_configuration(path, stored.change.network)?;
             ensure!(
                 named.change.epoch > current.change.epoch || named == current,
                 "{} is of epoch {}, but this member's files have epoch {}; omit --configuration",

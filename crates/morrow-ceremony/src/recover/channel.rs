@@ -12,13 +12,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::{Digest, PublicKey, SignedMessage, SigningKey, hash_parts, verify_signature};
-use morrow_recovery::{ProposalOptions, Report, is_repeated_proposal, propose_generation};
+use morrow_recovery::{
+    ProposalOptions, Report, check_admins, is_repeated_proposal, propose_generation,
+};
 use morrow_storage::SenderIndexCopy;
 use morrow_types::{
-    EpochMember, Generation, Genesis, LogVerifier, MAX_MEMBER_IDS, MAX_TEXT_FILE_BYTES, MemberId,
-    MemberReport, SignedGeneration, encode,
+    Configuration, EpochMember, Generation, Genesis, LogVerifier, MAX_MEMBER_IDS,
+    MAX_TEXT_FILE_BYTES, MemberId, MemberReport, SignedGeneration, encode,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -73,16 +75,24 @@ impl RecoveryChannel {
         if let Ok(earlier) = self.read_generation()
             && earlier.parent == generation.parent
         {
-            let approvals = self.get_approvals(&earlier);
-            let approval_count = approvals.read_signatures().0.len();
-            if approval_count > 0 && is_repeated_proposal(genesis, &earlier, &generation) {
-                return Ok(earlier.clone());
+            let approvals = self.get_approvals(&earlier).read_signatures().0;
+            if !approvals.is_empty() && is_repeated_proposal(genesis, &earlier, &generation) {
+                return Ok(earlier);
             }
-            ensure!(
-                approval_count < approvals.get_quorum(),
-                "a quorum has approved generation {}, so members may have installed it. Install it, or delete {GENERATION_FILE_NAME} if none has",
-                earlier.compute_id()
-            );
+            if approvals.len() >= earlier.configuration.get_quorum() {
+                let signed = SignedGeneration {
+                    generation: earlier,
+                    approvals,
+                };
+                check_admins(&signed, genesis, verifier, options.configuration.as_deref())
+                    .with_context(|| {
+                        format!("cannot replace {GENERATION_FILE_NAME}; delete it if it is forged")
+                    })?;
+                // The message omits the id, which an operator could copy without reading the generation.
+                bail!(
+                    "a quorum has approved the channel's generation, so members may have installed it. Install it, or delete {GENERATION_FILE_NAME} if none has"
+                );
+            }
         }
         self.write_file(GENERATION_FILE_NAME, &generation)?;
         Ok(generation)
@@ -106,15 +116,29 @@ impl RecoveryChannel {
                 })
             })
         };
-        describe_generation(generation, is_signed)
+        // A member can prepare again with later blocks, which leaves its earlier signature valid.
+        let reports = self.read_reports();
+        let find_later_report = |member: &EpochMember| {
+            (reports.iter().map(|it| it.summary)).find(|it| {
+                it.member == member.id
+                    && it.voted_height > generation.get_kept_height()
+                    && is_signed(member, it)
+            })
+        };
+        describe_generation(generation, |member| {
+            let listed = generation.find_report(member.id);
+            (find_later_report(member).or(listed.copied())).map(|it| (it, is_signed(member, &it)))
+        })
     }
 
-    /// Returns `genesis` with the approved `generation`, which it may already end with.
-    pub fn extend_genesis(
+    /// Returns `genesis` with the approved `generation`, which it may already end with. See
+    /// [`check_admins`] for `trusted`.
+    pub fn extend_genesis<'a>(
         &self,
         genesis: &Genesis,
         verifier: &LogVerifier,
         generation: &Generation,
+        trusted: impl IntoIterator<Item = &'a Configuration>,
     ) -> Result<Genesis> {
         if genesis.get_latest_generation() == Some(generation) {
             return Ok(genesis.clone());
@@ -123,6 +147,7 @@ impl RecoveryChannel {
             approvals: self.get_approvals(generation).read_quorum()?,
             generation: generation.clone(),
         };
+        check_admins(&signed, genesis, verifier, trusted)?;
         Ok(genesis.with_generation(signed, verifier)?)
     }
 
@@ -172,10 +197,10 @@ impl RecoveryChannel {
         self.write_file(&format_report_name(report.summary.member), report)
     }
 
-    /// Returns whether `member` has prepared in this channel to end `generation`.
-    pub(super) fn has_report(&self, member: MemberId, generation: Digest) -> bool {
-        (self.read_file::<Report>(&format_report_name(member)))
-            .is_ok_and(|it| it.generation == generation)
+    /// Returns the report by which `member` has prepared in this channel to end `generation`.
+    pub(super) fn find_report(&self, member: MemberId, generation: Digest) -> Option<MemberReport> {
+        let report: Report = self.read_file(&format_report_name(member)).ok()?;
+        (report.generation == generation).then_some(report.summary)
     }
 
     pub(super) fn sign_report(&self, report: &Report, identity: &SigningKey) -> Result<()> {

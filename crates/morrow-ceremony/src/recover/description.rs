@@ -15,28 +15,26 @@ fn format_time(unix_ms: u64) -> impl std::fmt::Display {
 fn describe_member(
     generation: &Generation,
     member: &EpochMember,
-    is_signed: impl Fn(&MemberReport) -> bool,
+    report: Option<(MemberReport, bool)>,
 ) -> String {
-    let state = match generation.find_report(member.id) {
+    let state = match report {
         None => {
             "NO REPORT: it may hold later blocks, and counts toward f until blocks resume".into()
         }
-        Some(report) if !is_signed(report) => {
-            "NO REPORT with its signature: it may hold later blocks".into()
-        }
-        Some(report) if report.voted_height > generation.get_kept_height() => format!(
+        Some((_, false)) => "NO REPORT with its signature: it may hold later blocks".into(),
+        Some((report, _)) if report.voted_height > generation.get_kept_height() => format!(
             "ABANDONS blocks: it has stored height {}, and voted up to {}",
             report.durable_height, report.voted_height
         ),
-        Some(report) => format!("height {}", report.durable_height),
+        Some((report, _)) => format!("height {}", report.durable_height),
     };
     format!("  {} {:?}: {state}", member.id, member.name)
 }
 
-/// `is_signed` tells whether a listed report is the member's own. The proposer can write any.
+/// `find_report` returns a member's report, and whether it has signed that. The proposer can write any.
 pub(super) fn describe_generation(
     generation: &Generation,
-    is_signed: impl Fn(&EpochMember, &MemberReport) -> bool,
+    find_report: impl Fn(&EpochMember) -> Option<(MemberReport, bool)>,
 ) -> String {
     let configuration = &generation.configuration;
     let kept = generation
@@ -60,10 +58,7 @@ pub(super) fn describe_generation(
         format!("Members of epoch {}:", configuration.change.epoch),
     ];
     let members = configuration.change.members.iter();
-    lines.extend(
-        members
-            .map(|member| describe_member(generation, member, |report| is_signed(member, report))),
-    );
+    lines.extend(members.map(|member| describe_member(generation, member, find_report(member))));
     lines.extend(
         (generation.sender_indexes.iter()).map(|it| format!("INSTALLS the sender index: {it}")),
     );

@@ -105,7 +105,8 @@ impl RecoveringMember {
         let (nonce, now_ms) = (Digest(rand::random()), read_unix_ms()?);
         let mut validator = self.open_validator()?;
         // The time of an earlier attempt may come from a wrong clock, or from a restored vote log.
-        if !channel.has_report(self.id, genesis.to_network().generation) {
+        let previous = channel.find_report(self.id, genesis.to_network().generation);
+        if previous.is_none() {
             validator.renew_prepared_time(now_ms)?;
         }
         let report = validator.prepare(nonce, now_ms, options.catch_up_height)?;
@@ -119,6 +120,14 @@ impl RecoveringMember {
             channel.sign_report(&report, &identity)?;
         }
         channel.write_report(&report)?;
+        if let Height(height) = report.summary.voted_height
+            && previous.is_some_and(|it| it.voted_height.0 < height)
+        {
+            tracing::warn!(
+                height,
+                "this member's earlier report has a lower height, and a proposer can still list it; tell the other admins this height outside the channel"
+            );
+        }
         Ok(report.summary)
     }
 
@@ -188,14 +197,18 @@ impl RecoveringMember {
     }
 
     /// Adds the approved `generation` to the member's genesis file, and moves its data directory to it.
+    /// The admins of `trusted` count like those of the member's shares.
     pub fn install_generation(
         &self,
         channel: &RecoveryChannel,
         generation: &Generation,
         abandoned_height: Option<Height>,
+        trusted: Option<&Configuration>,
     ) -> Result<Option<AbandonedBlocks>> {
         let (store, disk) = (&self.store, || Arc::clone(&self.disk));
-        let genesis = channel.extend_genesis(&store.genesis, &store.verifier, generation)?;
+        let trusted = (self.iter_share_configurations().map(Arc::as_ref)).chain(trusted);
+        let genesis =
+            channel.extend_genesis(&store.genesis, &store.verifier, generation, trusted)?;
         let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
         let consent = Consent {
             abandoned_height,

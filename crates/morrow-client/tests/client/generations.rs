@@ -393,3 +393,19 @@ fn only_the_later_of_two_sibling_generations_ends_the_other() {
     assert!(has_ended(&earlier, &later));
     assert!(!has_ended(&later, &earlier) && !has_ended(&later, &later));
 }
+
+#[tokio::test]
+async fn last_block_of_an_unready_node_confirms_nothing_when_the_clock_passes_it() {
+    let mock = MockNetwork::start(&[Unready, Stopped, Stopped, Stopped]).await;
+    append_transfers(&mock);
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    let header = mock.log.lock().unwrap().blocks[0].certified.header;
+    let result = mock
+        .create_client(ClientConfig::default())
+        .check_header(&header)
+        .await;
+    assert!(
+        matches!(result, Err(ClientError::UnconfirmedGeneration)),
+        "{result:?}"
+    );
+}

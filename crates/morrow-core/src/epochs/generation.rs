@@ -35,6 +35,11 @@ impl GenerationStart {
         }
     }
 
+    /// Signs the vote with a share that has loaded since [`Self::new`], under the same condition.
+    pub fn add_signer(&mut self, network: &Network, signer: &dyn Signer) {
+        (self.own_vote).get_or_insert_with(|| Vote::sign(self.subject, network, signer));
+    }
+
     /// Counts and broadcasts this member's vote. Call it periodically, because peers start at any time.
     pub fn send_vote(&self, io: &mut Context, tally: &mut Tally) {
         if let Some(vote) = &self.own_vote {

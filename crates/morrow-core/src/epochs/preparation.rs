@@ -47,6 +47,13 @@ impl EpochManager {
         {
             slot.schedule_load(poll_at);
         }
+        if let Role::PassiveMember(follower) = &mut self.role
+            && let Some(start) = &mut follower.generation_start
+            && let Some(signer) =
+                (follower.votes.get_vote_floor()).and(self.epoch.keys.get_signer())
+        {
+            start.add_signer(&follower.io.network, &**signer);
+        }
     }
 
     /// Builds key tables long before a handover needs them, and looks for shares that are missing.

@@ -64,22 +64,19 @@ impl BlockReader {
         })
     }
 
-    /// Fills the index's gaps, as far as all of `copies` cover them. Each sender gets its highest
-    /// height, so no transfer is hidden if one copy is true. No [`SenderIndexer`] may be running.
+    /// Fills each height of the index's gaps from the `copies` that cover it. Each sender gets its highest
+    /// height, so no transfer is hidden if one of those is true. No [`SenderIndexer`] may be running.
     pub fn import_sender_index(&self, copies: &[SenderIndexCopy]) -> Result<()> {
-        let intersect = |left: Range<u64>, right: Range<u64>| {
-            left.start.max(right.start)..left.end.min(right.end)
-        };
-        let Some(covered) = copies
-            .iter()
-            .map(SenderIndexCopy::get_heights)
-            .reduce(intersect)
-        else {
-            return Ok(());
-        };
-        let gaps = self.list_sender_index_gaps()?.into_iter();
-        for heights in (gaps.map(|gap| intersect(gap, covered.clone()))).filter(|it| !it.is_empty())
-        {
+        let gaps = self.list_sender_index_gaps()?;
+        let ranges = copies.iter().map(SenderIndexCopy::get_heights);
+        let bounds = (ranges.chain(gaps.clone())).flat_map(|it| [it.start, it.end]);
+        for (start, end) in bounds.sorted().dedup().tuple_windows() {
+            let copies =
+                Vec::from_iter(copies.iter().filter(|it| it.get_heights().contains(&start)));
+            if copies.is_empty() || !gaps.iter().any(|gap| gap.contains(&start)) {
+                continue;
+            }
+            let heights = start..end;
             let find_common_timestamp = |height: u64| {
                 let timestamps_ms =
                     (copies.iter()).map(|it| it.timestamps_ms[(height - it.first_height) as usize]);

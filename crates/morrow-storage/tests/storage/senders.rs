@@ -725,3 +725,23 @@ fn check_sender_summary_transfer(options: Options) {
     write_records(&mut target, &old_records);
     assert_eq!(list_receipts(&target.reader, RARE, 1).unwrap().len(), 1);
 }
+
+#[test]
+fn shorter_copy_does_not_limit_the_imported_index() {
+    let (mut source, mut chain) = (
+        open_disk(&create_disk(), create_options(None)).unwrap(),
+        Chain::new(create_network()),
+    );
+    let copies = [20, 52].map(|block_count| {
+        write_indexed_blocks(&mut source, &mut chain, block_count);
+        source.reader.export_sender_index().unwrap()
+    });
+    let mut target = open_disk(&create_disk(), create_options(None)).unwrap();
+    write_records(&mut target, &[chain.fetch_block(71), chain.fetch_block(72)]);
+    target.reader.import_sender_index(&copies).unwrap();
+    let mut indexer = SenderIndexer::new(&target.reader);
+    indexer.update_index().unwrap();
+    assert_eq!(indexer.list_gaps(), []);
+    assert_eq!(list_receipts(&target.reader, UNUSED, 1), Ok(Vec::new()));
+    assert_eq!(list_receipts(&target.reader, RARE, 21), Err(60));
+}

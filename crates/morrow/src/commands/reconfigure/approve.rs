@@ -68,7 +68,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
 fn approve_in_channel(arguments: &Arguments, channel: &Path) -> Result<()> {
     let proposed = if arguments.offline {
         let (genesis, verifier) = arguments.connection.load_genesis()?;
-        let parent = (arguments.configuration.as_ref()).map(|it| load_configuration(it, &genesis));
+        let parent = (arguments.configuration.as_ref())
+            .map(|it| load_configuration(it, genesis.to_network().id));
         load_offline_change(channel, &genesis, &verifier, parent.transpose()?.as_ref())?
     } else {
         load_pending_change(channel, &open_network(&arguments.connection)?)?

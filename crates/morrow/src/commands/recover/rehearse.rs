@@ -81,7 +81,12 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
     print_line(channel.describe_generation(&generation))?;
     members.retain(|member| generation.find_report(member.get_id()).is_some());
     install_generation(&members, &channel, &generation)?;
-    extend_genesis_file(&genesis_path, &channel, &generation)?;
+    extend_genesis_file(
+        &genesis_path,
+        &channel,
+        &generation,
+        Some(&generation.configuration),
+    )?;
     print_line("The generation is installed. Start the validators")
 }
 
@@ -241,7 +246,12 @@ fn install_generation(
         }
     }
     let is_installed = |member: &&RecoveringMember| {
-        let result = member.install_generation(channel, generation, get_abandoned_height(member));
+        let result = member.install_generation(
+            channel,
+            generation,
+            get_abandoned_height(member),
+            Some(&generation.configuration),
+        );
         result
             .inspect_err(|error| log_failure(member, error))
             .is_ok()

@@ -182,6 +182,51 @@ fn proposer_cannot_hide_the_later_blocks_of_a_member() {
 }
 
 #[test]
+fn proposer_cannot_hide_later_blocks_behind_an_earlier_report() {
+    let mut network = TestNetwork::start(&[]);
+    network.write_receipt("receipt.json");
+    network.stop_founders(Signal::TERM);
+    network.run_script("mv validator-0/data later; rm -r validator-[1-3]/data");
+    network.run_steps("prepare", 0..4);
+    network.propose_generation("");
+    network.run_script("rm -r validator-0/data; mv later validator-0/data");
+    network.run_steps("prepare", 0..1);
+    let (description, _) = network.forge_proposal(|_| ());
+    assert!(
+        description.contains(r#""validator-0": ABANDONS"#),
+        "{description}"
+    );
+}
+
+#[test]
+fn reports_of_unused_ids_do_not_outvote_the_members() {
+    let (network, id) = create_approved_network();
+    let mut report = network.read_json_file("channel/report-3.json");
+    let bound = serde_json::json!({"height": 1, "view": 1, "timestamp_ms": 1});
+    report["segments"] = serde_json::json!([{"first": bound, "last": bound}]);
+    for member in 100..105 {
+        report["summary"]["member"] = member.into();
+        network.write_file(&format!("channel/report-{member}.json"), report.to_string());
+    }
+    assert_eq!(network.propose_generation(""), id);
+}
+
+#[test]
+fn share_that_loads_after_the_start_votes_for_the_first_block() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.stop_founders(Signal::TERM);
+    network.run_script("cp validator-0/epochs/*/configuration.json fresh.json");
+    network.prepare_at_common_height(0..4);
+    network.complete_recovery(0..4, "--configuration fresh.json");
+    network.run_script("for id in 2 3; do mv validator-$id/epochs epochs-$id; done");
+    network.spawn_validators(0..4);
+    (2..4).for_each(|id| network.wait_for_unready_reason(id, "share"));
+    network.run_script("for id in 2 3; do mv -T epochs-$id validator-$id/epochs; done");
+    network.write_receipt("receipt.json");
+}
+
+#[test]
 fn proposer_cannot_widen_the_segments_of_an_old_log() {
     let mut network = extract_fixture("recoveries-v4");
     network.prepare_at_common_height(0..4);

@@ -311,6 +311,9 @@ fn fresh_key_replaces_a_configuration_that_no_data_directory_has() {
     );
     let id = description.split_whitespace().last().unwrap();
     run_step(&format!("approve --id {id} --admin-key admin-$id.key"));
+    let install = format!("recover install --genesis genesis.json --channel r --id {id}");
+    assert_failure(&network.run_client(&install), 1, "may have invented them");
+    network.read_output(&format!("{install} --configuration current.json"));
     run_step(&format!("install --id {id}"));
     network.start_validators(0..4);
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
