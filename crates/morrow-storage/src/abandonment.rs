@@ -16,9 +16,10 @@ use crate::error::{Result, ignore_damage};
 use crate::frame::FrameKind;
 use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
-use crate::manifest::get_segment_name;
+use crate::manifest::{get_segment_name, parse_segment_name};
 use crate::permanent_log::{Contents, PermanentLog};
 use crate::recovery::{replay_segments, restore_checkpoint};
+use crate::retention::read_segment_start;
 use crate::store::Store;
 use crate::timestamps::truncate_timestamps;
 use crate::vote_log::read_vote_log;
@@ -36,7 +37,7 @@ pub struct UnopenedDirectory {
 pub struct AbandonedBlocks {
     /// The highest block that stays, or 0.
     pub kept_height: Height,
-    /// The archives in the data directory that hold the removed blocks.
+    /// The archives in the data directory that hold the removed blocks, or the links to their segments.
     pub archive_names: Vec<String>,
 }
 
@@ -107,7 +108,10 @@ impl UnopenedDirectory {
         let blocks = self.replay_blocks(self.directory.clone())?;
         let kept_height = (blocks.find_last_header(|it| !is_abandoned(it))?)
             .map_or(Height(0), |it| it.header.height);
-        let archive_names = blocks.archive_blocks_above(kept_height)?;
+        let archive_names = match blocks.link_large_segments(kept_height)? {
+            Some(names) => names,
+            None => blocks.archive_blocks_above(kept_height)?,
+        };
 
         let (abandoned_handovers, kept_handovers): (Vec<_>, Vec<_>) = (epochs.records.iter())
             .filter_map(|record| Some(record.get_handover()?.certified))
@@ -175,6 +179,40 @@ impl ReplayedBlocks {
     fn find_held_above(&self, height: Height) -> Option<RangeInclusive<Height>> {
         let held = (self.reader.list_held().into_iter()).find(|it| *it.end() > height)?;
         Some(height.plus(1).max(*held.start())..=*held.end())
+    }
+
+    /// If a copy of the blocks above `height` would take over half of the free space, gives their
+    /// segments second names that retention ignores, and returns those.
+    fn link_large_segments(&self, mut height: Height) -> Result<Option<Vec<String>>> {
+        let store = &self.reader.store;
+        let (mut byte_count, mut timestamp_ms, mut first_segment) = (0, 0, u32::MAX);
+        while let Some(held) = self.find_held_above(height) {
+            height = *held.start();
+            let read = |entry| Ok((entry, store.read_head(height.0, entry)?.certified.header));
+            if let Some((entry, header)) =
+                ignore_damage(store.read_block(height.0, read))?.flatten()
+            {
+                byte_count += header.transfer_bytes + u64::from(entry.head.length);
+                (timestamp_ms, first_segment) =
+                    (header.timestamp_ms, first_segment.min(entry.head.segment));
+            }
+        }
+        if byte_count <= store.directory.get_space()?.free_bytes / 2 {
+            return Ok(None);
+        }
+        // A block can refer to batches in earlier segments.
+        let start = read_segment_start(store, first_segment)?;
+        let first_segment = start.map_or(0, |it| it.oldest_referenced_segment);
+        let mut link_names = Vec::new();
+        for name in store.directory.list_files()? {
+            if parse_segment_name(&name) >= Some(first_segment) {
+                let link_name = format!("abandoned-{timestamp_ms}-{name}");
+                store.directory.link_file(&name, &link_name)?;
+                link_names.push(link_name);
+            }
+        }
+        store.directory.sync()?;
+        Ok(Some(link_names))
     }
 
     fn archive_blocks_above(&self, mut height: Height) -> Result<Vec<String>, ArchiveError> {

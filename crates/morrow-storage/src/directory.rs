@@ -95,6 +95,12 @@ impl Directory {
         Ok(())
     }
 
+    /// Gives the file `name` the second name `link_name`, which may exist.
+    pub fn link_file(&self, name: &str, link_name: &str) -> Result<()> {
+        self.remove_file(link_name)?;
+        add_context(self.disk.link_file(name, link_name), "link", link_name)
+    }
+
     pub fn remove_file(&self, name: &str) -> Result<()> {
         add_context(self.disk.remove_file(name), "remove", name)
     }

@@ -20,6 +20,8 @@ pub trait Disk: Send + Sync {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Renames a file atomically, and replaces any file named `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives a file the second name `to`, which does not exist yet.
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file if it exists.
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Returns the file names in ascending order.
@@ -65,6 +67,10 @@ impl<T: Disk + ?Sized> Disk for Arc<T> {
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         T::rename_file(self, from, to)
+    }
+
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        T::link_file(self, from, to)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {

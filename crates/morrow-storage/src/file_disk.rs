@@ -137,6 +137,17 @@ impl Disk for FileDisk {
         Ok(rustix::fs::renameat(directory, from, directory, to)?)
     }
 
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let directory = self.get_writable_directory()?;
+        Ok(rustix::fs::linkat(
+            directory,
+            from,
+            directory,
+            to,
+            AtFlags::empty(),
+        )?)
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let result = rustix::fs::unlinkat(self.get_writable_directory()?, name, AtFlags::empty());
         ignore_missing(result.map_err(io::Error::from)).map(drop)

@@ -39,6 +39,16 @@ impl Disk for TemporaryDisk {
         Ok(())
     }
 
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let file = self
+            .lock_files()
+            .get(from)
+            .cloned()
+            .ok_or(ErrorKind::NotFound)?;
+        self.lock_files().insert(to.to_owned(), file);
+        Ok(())
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.lock_files().remove(name);
         Ok(())

@@ -8,6 +8,7 @@ use std::path::Path;
 /// The names of the files that storage writes, without their numbers.
 const STORAGE_NAMES: &[&str] = &[
     "abandoned---.archive",
+    "abandoned--data-.log",
     "batch-loss",
     "data-.log",
     "data-.log.unsalvaged",

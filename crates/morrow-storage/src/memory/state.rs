@@ -60,7 +60,10 @@ fn apply_change(names: &mut BTreeMap<String, u64>, change: &Change) {
     for (name, inode) in change {
         match inode {
             Some(inode) => {
-                names.retain(|_, other| other != inode);
+                // A rename moves the file from whichever of its earlier names has survived.
+                if change.len() > 1 {
+                    names.retain(|_, other| other != inode);
+                }
                 names.insert(name.clone(), *inode)
             }
             None => names.remove(name),
@@ -141,6 +144,16 @@ impl Disk for MemoryDisk {
         let inode = *state.volume.names.get(from).ok_or(ErrorKind::NotFound)?;
         let change = vec![(from.to_owned(), None), (to.to_owned(), Some(inode))];
         state.volume.change_names(change);
+        Ok(())
+    }
+
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.lock();
+        state.start_operation(false)?;
+        let inode = *state.volume.names.get(from).ok_or(ErrorKind::NotFound)?;
+        state
+            .volume
+            .change_names(vec![(to.to_owned(), Some(inode))]);
         Ok(())
     }
 

@@ -120,3 +120,35 @@ fn unread_blocks_return_below_a_gap_unless_they_are_abandoned() {
         );
     }
 }
+
+#[test]
+fn blocks_that_exceed_the_free_space_stay_readable_under_second_names() {
+    let (original, mut chain) = (
+        write_blocks(60, create_small_options()),
+        Chain::new(create_network()),
+    );
+    (0..60).for_each(|_| drop(chain.add_blocks(1, 2, 10_000)));
+    let space = original.get_space().unwrap();
+    for operation_count in 0.. {
+        let disk = original.take_snapshot();
+        disk.set_capacity(Some(space.total_bytes - space.free_bytes + (8 << 10)));
+        disk.fail_operation(operation_count, DiskFault::PowerCut);
+        let is_complete = abandon_blocks_above(&disk, 3).is_some();
+        disk.lose_power(operation_count);
+        abandon_blocks_above(&disk, 3).unwrap();
+        disk.set_capacity(None);
+        check_continuation(&disk, create_small_options());
+
+        let evidence = MemoryDisk::new();
+        for name in disk.list_files().unwrap() {
+            if let Some(index) = name.find("-data-") {
+                write_file(&evidence, &name[index + 1..], &read_file(&disk, &name));
+            }
+        }
+        let reader = morrow_storage::open_reader(evidence, &create_network()).unwrap();
+        (4..=60).for_each(|height| check_chunks(&reader, chain.get_block(height)).unwrap());
+        if is_complete {
+            return;
+        }
+    }
+}

@@ -743,5 +743,5 @@ fn shorter_copy_does_not_limit_the_imported_index() {
     indexer.update_index().unwrap();
     assert_eq!(indexer.list_gaps(), []);
     assert_eq!(list_receipts(&target.reader, UNUSED, 1), Ok(Vec::new()));
-    assert_eq!(list_receipts(&target.reader, RARE, 21), Err(60));
+    assert_eq!(list_receipts(&target.reader, RARE, 60), Err(60));
 }

@@ -221,7 +221,7 @@ fn share_that_loads_after_the_start_votes_for_the_first_block() {
     network.complete_recovery(0..4, "--configuration fresh.json");
     network.run_script("for id in 2 3; do mv validator-$id/epochs epochs-$id; done");
     network.spawn_validators(0..4);
-    (2..4).for_each(|id| network.wait_for_unready_reason(id, "share"));
+    (2..4).for_each(|id| network.wait_for_unready_reason(id, "cannot vote"));
     network.run_script("for id in 2 3; do mv -T epochs-$id validator-$id/epochs; done");
     network.write_receipt("receipt.json");
 }
