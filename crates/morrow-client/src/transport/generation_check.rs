@@ -69,6 +69,17 @@ impl Client {
         self.shared.epochs.run_check().await.map(drop)
     }
 
+    /// Fails unless the nodes confirm the generation, or have done so recently.
+    pub async fn confirm_generation(&self) -> Result<(), ClientError> {
+        self.shared.epochs.confirm_generation().await
+    }
+
+    /// Returns whether the latest check has confirmed the generation, however long ago.
+    pub fn has_confirmed_generation(&self) -> bool {
+        let latest = *self.shared.epochs.generation_check.latest.borrow();
+        latest.is_some_and(|(_, result)| result == CheckResult::Confirmed)
+    }
+
     /// Fails unless the block with the verified `header` is new, or a check shows that its
     /// generation continues.
     pub async fn check_header(&self, header: &LogHeader) -> Result<(), ClientError> {
@@ -146,6 +157,10 @@ impl EpochTracker {
         if self.is_new(header) {
             return Ok(self.require_running()?);
         }
+        self.confirm_generation().await
+    }
+
+    async fn confirm_generation(self: &Arc<Self>) -> Result<(), ClientError> {
         match self.run_check().await? {
             CheckResult::Confirmed => Ok(()),
             CheckResult::Unconfirmed => Err(ClientError::UnconfirmedGeneration),

@@ -161,7 +161,10 @@ impl LogReader {
         let head = self.follower.get().and_then(|(it, _)| it.borrow().head);
         let interval = Duration::from_millis(self.client.get_parameters().block_interval_ms);
         let max_age = MAX_UNCHECKED_GAP.min(MAX_UNCHECKED_INTERVALS * interval);
-        if head.is_some_and(|it| it.is_new && it.get_age() < max_age) {
+        // The last block of a stopped node looks new whenever the local clock passes its time.
+        if head.is_some_and(|it| it.is_new && it.get_age() < max_age)
+            && self.client.has_confirmed_generation()
+        {
             return Ok(());
         }
         let mut comparison = self.comparison.lock().await;
@@ -184,7 +187,10 @@ impl LogReader {
     async fn compare_state_file(&self) -> Result<Result<(), UncomparedStateFile>> {
         let deadline = self.compute_deadline(self.get_timeout());
         let mut reason = "too few nodes have answered in time".to_owned();
-        let search = || search_for_lost_blocks(&self.client, &self.state_file);
+        let search = || async {
+            self.client.confirm_generation().await?;
+            search_for_lost_blocks(&self.client, &self.state_file).await
+        };
         while let Ok(result) = timeout_at(deadline, search()).await {
             self.client.get_stop_cause().map_or(Ok(()), Err)?;
             match result {
