@@ -175,12 +175,14 @@ impl<'a> StoppedValidator<'a> {
         now_ms: u64,
     ) -> Result<(), RecoveryError> {
         generation.verify_succession(self.genesis, self.verifier)?;
-        self.correct_prepared_time(now_ms)?;
-        let mut end = self.end.ok_or(RecoveryError::NotPrepared)?;
+        let end = self.end.ok_or(RecoveryError::NotPrepared)?;
         (generation.find_report(self.member))
             .filter(|report| Some(report.nonce) == end.nonce)
             .ok_or(RecoveryError::UnlistedReport)?;
         self.check_time(generation, end.prepared_ms, now_ms)?;
+        // The proposal's time shows that the clock is not behind now.
+        self.correct_prepared_time(now_ms)?;
+        let mut end = self.end.unwrap_or(end);
         self.check_consent(generation, consent)?;
         self.check_configuration(generation, consent)?;
         check_sender_indexes(&generation.sender_indexes, consent.sender_indexes)?;

@@ -261,3 +261,14 @@ fn approvals_by_invented_admin_keys_do_not_count() {
     )
     .unwrap();
 }
+
+#[test]
+fn approval_under_a_slow_clock_does_not_shorten_the_wait() {
+    let fixture = Fixture::with_genesis(make_production);
+    (fixture.check_proposal_at(&fixture.generation, NOW_MS - 3_600_000)).unwrap_err();
+    let result = fixture.check_proposal(&fixture.generation);
+    assert!(
+        matches!(result, Err(RecoveryError::UnexpiredIds { .. })),
+        "{result:?}"
+    );
+}

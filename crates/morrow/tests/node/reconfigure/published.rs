@@ -596,3 +596,38 @@ fn change_of_identity_completes_after_a_failure_of_the_key_service() {
     network.run_script("rm outage");
     network.wait_for_durable_epoch(1);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_skipped_member_gets_its_share_after_a_generation_that_abandons_the_refresh() {
+    let mut network = TestNetwork::start(&[]);
+    network.back_up_founders();
+    network.terminate_validators(3..4);
+    let digest = network.publish_change(0, "--refresh --card-timeout 3");
+    network.approve_digest(0..3, &digest);
+    network.wait_until_unready(json!([3]));
+    network.run_members(
+        0..3,
+        &format!("skip --directory . --digest {digest} --members 3"),
+    );
+    (0..3).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.terminate_validators(0..3);
+    network.run_script("mv validator-3 absent; for path in validator-?; do rm -r $path/data; mv $path/backup $path/data; done");
+    network.read_output("recover rehearse --directory .");
+    network.run_script("mv absent validator-3");
+    network.start_validators(0..3);
+    network.spawn(3, network.create_validator_command(3));
+    network.read_blocks(
+        3,
+        network.get_metric(0, "morrow_durable_height") as u64 + 100,
+    );
+    let is_voting = network.get_metric(3, "morrow_voting") == 1.0;
+
+    // The documented remedy
+    network.approve_digest(0..4, &network.publish_change(0, "--refresh"));
+    network.wait_for_metric(3, "morrow_voting", 1.0);
+    assert!(
+        is_voting,
+        "known issue: member 3 votes only after another refresh"
+    );
+}
