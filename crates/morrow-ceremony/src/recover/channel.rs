@@ -126,8 +126,11 @@ impl RecoveryChannel {
             })
         };
         describe_generation(generation, |member| {
-            let listed = generation.find_report(member.id);
-            (find_later_report(member).or(listed.copied())).map(|it| (it, is_signed(member, &it)))
+            let listed = *generation.find_report(member.id)?;
+            Some(match is_signed(member, &listed) {
+                true => (find_later_report(member).unwrap_or(listed), true),
+                false => (listed, false),
+            })
         })
     }
 
