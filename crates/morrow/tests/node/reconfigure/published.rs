@@ -601,6 +601,10 @@ fn change_of_identity_completes_after_a_failure_of_the_key_service() {
 #[should_panic(expected = "known issue")]
 fn known_issue_skipped_member_gets_its_share_after_a_generation_that_abandons_the_refresh() {
     let mut network = TestNetwork::start(&[]);
+    // Only a member with a card from the previous change can be absent.
+    network.approve_digest(0..4, &network.publish_change(0, "--refresh"));
+    network.wait_for_durable_epoch(1);
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
     network.back_up_founders();
     network.terminate_validators(3..4);
     let digest = network.publish_change(0, "--refresh --card-timeout 3");
@@ -610,6 +614,7 @@ fn known_issue_skipped_member_gets_its_share_after_a_generation_that_abandons_th
         0..3,
         &format!("skip --directory . --digest {digest} --members 3"),
     );
+    network.wait_for_durable_epoch(2);
     (0..3).for_each(|id| network.wait_until_only_current_secrets_remain(id));
     network.terminate_validators(0..3);
     network.run_script("mv validator-3 absent; for path in validator-?; do rm -r $path/data; mv $path/backup $path/data; done");
@@ -623,8 +628,16 @@ fn known_issue_skipped_member_gets_its_share_after_a_generation_that_abandons_th
     );
     let is_voting = network.get_metric(3, "morrow_voting") == 1.0;
 
-    // The documented remedy
-    network.approve_digest(0..4, &network.publish_change(0, "--refresh"));
+    // The remedy. Member 3 cannot be prepared, because the generation has replaced its vote log.
+    let digest = network.publish_change(0, "--refresh");
+    network.approve_digest(0..4, &digest);
+    wait_until("the change is submitted", || {
+        network.run_json("reconfigure status --directory .")[0]["stage"] == "submitted"
+    });
+    network.run_members(
+        0..3,
+        &format!("skip --directory . --digest {digest} --members 3"),
+    );
     network.wait_for_metric(3, "morrow_voting", 1.0);
     assert!(
         is_voting,
