@@ -23,3 +23,4 @@ No program can prevent that while a first use needs no flag. A snapshot from bef
 
 That argument has two limits. It rests on a first use without a flag, which is a choice for development networks. And it covers only a restore of the whole directory: the marker did notice a restore of the
 state file alone, which is now missed. In both cases the second payment is on a development network, because any other refuses a file without a network.
+A [simpler marker](bugs/dev-state-restore-pays-twice.md) has since restored the second case.

@@ -27,8 +27,10 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -97,8 +99,8 @@ enum Status {
     /** Settled, with a receipt. */
     ACSC,
     /**
-     * Refused by a gateway's limits and unknown to every gateway, or unpaid at its deadline. The same
-     * transaction with a later RjctTm, or with none, can still be paid.
+     * Refused by a gateway's limits and unknown to every gateway after its slot, or unpaid at its
+     * deadline. The same transaction with a later RjctTm, or with none, can still be paid.
      */
     RJCT,
     /** It may be paid. Never refund it or give it a new UETR. */
@@ -192,6 +194,7 @@ final class Gateways {
             for (var future : executor.invokeAll(tasks)) {
                 results.addAll(future.get());
             }
+            confirmRejections(results);
             return results;
         } finally {
             executor.shutdown();
@@ -244,8 +247,7 @@ final class Gateways {
         }
     }
 
-    private Optional<Result> classifyAnswer(Payment payment, Json answer)
-            throws InterruptedException {
+    private Optional<Result> classifyAnswer(Payment payment, Json answer) {
         if (answer.fields().containsKey("receipt")) {
             return Optional.of(new Result(payment, Status.ACSC, answer.get("receipt")));
         }
@@ -253,27 +255,57 @@ final class Gateways {
             // Another message has this UETR and may have paid it, so a person must decide.
             case "conflict" -> Optional.of(new Result(payment, Status.PDNG, answer));
             case "deadline_passed" -> Optional.of(new Result(payment, Status.RJCT, answer));
-            case "invalid_request" -> Optional.of(new Result(
-                    payment, isUnknownToAll(payment) ? Status.RJCT : Status.PDNG, answer));
+            // Only confirmRejections can rule out an earlier request.
+            case "invalid_request" -> Optional.of(new Result(payment, Status.PDNG, answer));
             default -> Optional.empty();
         };
     }
 
-    /** A gateway with other limits may have sent {@code payment} for an earlier request. */
-    private boolean isUnknownToAll(Payment payment) throws InterruptedException {
+    /**
+     * A gateway with other limits may have sent a refused payment for an earlier request, and a restored
+     * one no longer knows that. Such a transfer can be ordered until its slot ends.
+     */
+    private void confirmRejections(List<Result> results) throws InterruptedException {
+        OptionalLong firstSlotEndMs = OptionalLong.empty();
+        for (int index = 0; index < results.size(); index++) {
+            Result result = results.get(index);
+            while (result.answer().get("error").getText().equals("invalid_request")) {
+                var slotEndsMs = findSlotEndsIfUnpaid(result.payment());
+                if (slotEndsMs.isEmpty()) {
+                    break;
+                }
+                if (firstSlotEndMs.isEmpty()) {
+                    firstSlotEndMs = OptionalLong.of(slotEndsMs.get().getMax());
+                    System.err.println("waiting until " + Instant.ofEpochMilli(firstSlotEndMs.getAsLong())
+                            + ", when no earlier request can pay a refused transaction");
+                }
+                if (slotEndsMs.get().getMin() > firstSlotEndMs.getAsLong()) {
+                    results.set(index, new Result(result.payment(), Status.RJCT, result.answer()));
+                    break;
+                }
+                Thread.sleep(RETRY_DELAY_MS);
+            }
+        }
+    }
+
+    /** Returns the end of each gateway's current slot, if none of them knows {@code payment}. */
+    private Optional<LongSummaryStatistics> findSlotEndsIfUnpaid(Payment payment)
+            throws InterruptedException {
         String body = Json.formatObject(payment.createLookupFields(options));
+        var slotEndsMs = new LongSummaryStatistics();
         try {
             for (URI url : urls) {
                 Json answer = Json.parse(postJson(url.resolve("v1/lookups"), body).body());
                 // A proxy can answer 404 too, so only the gateway's own code counts.
                 if (!answer.get("error").getText().equals("not_found")) {
-                    return false;
+                    return Optional.empty();
                 }
+                slotEndsMs.accept(Long.parseLong(answer.get("slot_end_ms").getText()));
             }
-            return true;
+            return Optional.of(slotEndsMs);
         } catch (IOException | IllegalArgumentException error) {
             System.err.println("cannot look up " + payment.uetr() + ": " + error.getMessage());
-            return false;
+            return Optional.empty();
         }
     }
 

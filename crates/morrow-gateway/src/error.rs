@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use morrow_payments::{Conflict, NextAction, Reference, Refusal, UnknownResult};
+use morrow_payments::{Conflict, NextAction, Reference, Refusal, Timestamp, UnknownResult};
 use serde::Serialize;
 
 /// A parser's message can quote its whole input.
@@ -40,6 +40,8 @@ pub struct ApiError {
     pub(crate) message: String,
     #[serde(flatten)]
     conflict: Option<Box<Conflict>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slot_end_ms: Option<u64>,
 }
 
 impl ErrorCode {
@@ -50,6 +52,7 @@ impl ErrorCode {
             code: self,
             message,
             conflict: None,
+            slot_end_ms: None,
         }
     }
 
@@ -83,6 +86,15 @@ impl ApiError {
             conflict: Some(conflict.into()),
             ..ErrorCode::Conflict
                 .with_message(format_args!("reference {reference} {refusal}{advice}"))
+        }
+    }
+
+    /// The log has no payment of `reference` before the slot that ends at `slot_end`.
+    pub(crate) fn from_absence(reference: &Reference, slot_end: Timestamp) -> Self {
+        Self {
+            slot_end_ms: Some(slot_end.0),
+            ..ErrorCode::NotFound
+                .with_message(format_args!("reference {reference} is not paid so far"))
         }
     }
 

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::error::ErrorCode;
 use crate::{ApiError, Gateway, Server};
 
+const RECEIPT_RETRY_DELAY: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -49,6 +50,7 @@ pub async fn monitor_health(server: Server) {
         let gateway = gateways.borrow_and_update().clone();
         tokio::select! {
             () = follow_log(&gateway) => {}
+            () = fetch_earlier_receipts(&gateway) => {}
             () = monitor_nodes(&gateway) => {}
             () = log_problems(&gateway, &mut readiness) => {}
             _ = gateways.changed() => {}
@@ -88,6 +90,27 @@ async fn monitor_nodes(gateway: &Gateway) {
         },
     )
     .await;
+}
+
+/// It never returns.
+async fn fetch_earlier_receipts(gateway: &Gateway) {
+    loop {
+        // The log must have confirmed the state file's payments.
+        while gateway.payer.get_followed_header().is_none() {
+            sleep(RETRY_DELAY).await;
+        }
+        match gateway.payer.fetch_earlier_receipts().await {
+            Ok(true) => return std::future::pending().await,
+            Ok(false) => {
+                tracing::warn!("no validator has sent the receipts of some earlier payments")
+            }
+            Err(error) => tracing::warn!(
+                error = format!("{error:#}"),
+                "cannot store the receipts of earlier payments"
+            ),
+        }
+        sleep(RECEIPT_RETRY_DELAY).await;
+    }
 }
 
 async fn follow_log(gateway: &Gateway) {

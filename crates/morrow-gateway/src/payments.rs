@@ -130,7 +130,15 @@ async fn look_up_payment(
     reference: &Reference,
     origin: Origin,
 ) -> PaymentResult {
-    match gateway.payer.look_up_reference(reference.clone(), origin).await? {
+    let (payer, state_file) = (&gateway.payer, gateway.payer.get_state_file());
+    let (state, slot_end) = loop {
+        let slot_end = state_file.get_slot_end().await?;
+        let state = payer.look_up_reference(reference.clone(), origin).await?;
+        if state != ReferenceState::Absent || state_file.get_slot_end().await? == slot_end {
+            break (state, slot_end);
+        }
+    };
+    match state {
         ReferenceState::Paid(settlement) => {
             let receipt = fetch_receipt(&gateway, settlement, Instant::now() + FETCH_TIMEOUT).await?;
             Ok(ReceiptFile::new(gateway.client.get_network(), &receipt))
@@ -138,9 +146,7 @@ async fn look_up_payment(
         ReferenceState::Attempted => Err(ErrorCode::Pending.with_message(format_args!(
             "reference {reference} was submitted and is not in the log yet. Repeat the payment to finish it"
         ))),
-        ReferenceState::Absent => Err(ErrorCode::NotFound.with_message(format_args!(
-            "reference {reference} is not paid so far"
-        ))),
+        ReferenceState::Absent => Err(ApiError::from_absence(reference, slot_end)),
         ReferenceState::Refused(refusal) => Err(ApiError::from_refusal(reference, &refusal, (&refusal).into())),
     }
 }

@@ -5,8 +5,9 @@ import json
 import re
 import signal
 import subprocess
+import time
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
@@ -16,7 +17,7 @@ import pytest
 import requests
 from gateway_pair import GatewayPair, create_gateway_pair
 
-from devnet import Devnet, run_morrow, wait_until
+from devnet import Devnet, run_morrow, start_devnet, wait_until
 from morrow_client import parse_address
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[3] / "examples/java"
@@ -45,6 +46,14 @@ class Hub:
 
     def read_report(self, name: str) -> list[str | None]:
         return [it.text for it in ElementTree.parse(self.report_path).findall(f".//{{*}}{name}")]
+
+
+@pytest.fixture(scope="module")
+def short_slot_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    """A rejection waits for the end of a slot, which takes at most 40 s on this network."""
+    directory = tmp_path_factory.mktemp("short-slots")
+    with start_devnet(directory, "init", "--transfer-lifetime-ms=10000") as network:
+        yield network
 
 
 @pytest.fixture(scope="module")
@@ -193,17 +202,29 @@ def test_failover_with_transfers_in_flight_pays_each_once(hub: Hub, fault: signa
     assert hub.read_report("ClrSysRef") == [str(it["sequence"]) for it in transfers]
 
 
-def test_refusal_is_a_rejection_only_if_every_gateway_lacks_the_payment(hub: Hub) -> None:
-    message = create_message([1, 10_001])
-    assert hub.pay_message(message).returncode == 1
-    assert hub.read_report("TxSts") == ["ACSC", "RJCT"]
-    hub.gateways.kill_gateway(1)
-    assert hub.pay_message(message).returncode == 1
-    assert hub.read_report("TxSts") == ["ACSC", "PDNG"]
+def test_refusal_is_a_rejection_only_if_every_gateway_lacks_the_payment_after_the_slot(
+    short_slot_devnet: Devnet, class_directory: Path
+) -> None:
+    with create_gateway_pair(short_slot_devnet) as gateways:
+        for index in range(2):
+            gateways.start_gateway(index, "--max-amount=EUR=10000.00")
+        hub, message = Hub(gateways, class_directory), create_message([1, 10_001])
+        headers = {"Authorization": f"Bearer {gateways.token}"}
+        lookup = requests.post(
+            f"{hub.urls[0]}/v1/lookups", json={"reference": "a"}, headers=headers, timeout=60
+        )
+        assert hub.pay_message(message).returncode == 1
+        assert hub.read_report("TxSts") == ["ACSC", "RJCT"]
+        assert time.time() * 1000 >= lookup.json()["slot_end_ms"]
+        gateways.kill_gateway(1)
+        assert hub.pay_message(message).returncode == 1
+        assert hub.read_report("TxSts") == ["ACSC", "PDNG"]
 
 
-def test_options_name_the_account_and_creation_time(devnet: Devnet, class_directory: Path) -> None:
-    with create_gateway_pair(devnet, "--accounts") as gateways:
+def test_options_name_the_account_and_creation_time(
+    short_slot_devnet: Devnet, class_directory: Path
+) -> None:
+    with create_gateway_pair(short_slot_devnet, "--accounts") as gateways:
         for index in range(2):
             gateways.start_gateway(index, "--max-amount=EUR=10000.00", "--reference-window=24h")
         hub, message = Hub(gateways, class_directory), create_message([1, 10_001])

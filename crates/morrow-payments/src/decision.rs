@@ -107,48 +107,48 @@ pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
         return Ok(Decision::Invalid(violation));
     }
     let refuse = |refusal, is_final| Ok(Decision::Refused { refusal, is_final });
-    let tag = match resolve_reference(engine, &order.reference)? {
+    let decision = match resolve_reference(engine, &order.reference)? {
         Resolution::Found(entry, is_exact) => return decide_repeat(engine, order, entry, is_exact),
-        Resolution::Unused(tag) => tag,
-        Resolution::Suspended(entry) => {
+        Resolution::Unused(tag) => Decision::New(tag),
+        Resolution::Suspended(Entry { id, .. }) => {
             let end = Timestamp(
                 *engine
                     .account
                     .network
-                    .get_id_range(entry.id.get_created_ms())
+                    .get_id_range(id.get_created_ms())
                     .end(),
             );
-            return Ok(Decision::Unknown(UnknownResult::WithdrawnId {
-                id: entry.id,
-                end,
-            }));
+            return Ok(Decision::Unknown(UnknownResult::WithdrawnId { id, end }));
         }
         Resolution::UnknownSpelling(entry) => {
             return refuse(refuse_unknown_spelling(&entry)?, false);
         }
         Resolution::OtherSpelling { other, own_tag } => {
-            if forbids_spellings(engine, order.origin) {
+            if forbids_spelling(engine, order.origin, &other)? {
                 return refuse(Refusal::ForbiddenSpelling(other.reference), false);
             }
-            let may_be_same = order.origin != Origin::Program || is_ambiguous(&other);
+            let may_be_same = order.origin.get_file_time().is_some() || is_ambiguous(&other);
             if may_be_same && !order.is_repeat_allowed {
                 return refuse(Refusal::OtherSpelling(other.reference), false);
             }
-            if other.settlement.is_none() {
-                return Ok(compete_for_id(engine, other));
+            match other.settlement {
+                Some(_) => Decision::New(own_tag),
+                None => compete_for_id(engine, other),
             }
-            own_tag
         }
     };
     match (engine.check_window(order.origin)).or(find_interrupted_payment(engine, order)?) {
         Some(refusal) => refuse(refusal, false),
-        None => Ok((engine.check_creation_lead(order.origin))
-            .map_or(Decision::New(tag), Decision::Unknown)),
+        None => Ok((engine.check_creation_lead(order.origin)).map_or(decision, Decision::Unknown)),
     }
 }
 
-fn forbids_spellings(engine: &Engine, origin: Origin) -> bool {
-    engine.can_forget_payments() || matches!(origin, Origin::Request { .. })
+/// A copy that has forgotten `other` would take the shared tag, while this one takes a tag of its own.
+fn forbids_spelling(engine: &mut Engine, origin: Origin, other: &Entry) -> Result<bool> {
+    Ok(match origin {
+        Origin::Request { created } => !engine.is_remembered_for(other, created)?,
+        Origin::Program | Origin::File { .. } => engine.can_forget_payments(),
+    })
 }
 
 /// Records the attempt to send, so it never returns `New`. `decision` must be the latest result of

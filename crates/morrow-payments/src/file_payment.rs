@@ -84,7 +84,10 @@ impl FileGuard {
                 refusal,
                 is_final: false,
             }),
-            None => record_attempt(engine, row, decision),
+            None => {
+                engine.summary.is_backup = false;
+                record_attempt(engine, row, decision)
+            }
         }
     }
 }
@@ -149,6 +152,15 @@ impl<'a> FilePayment<'a> {
         };
         if has_open_rows && file.is_payable() {
             file.check_unpaid_rows(created).await?;
+            // The first check spares a file that is refused anyway this wait.
+            if file.is_payable() && state_file.query(|it| Ok(it.summary.is_backup)).await? {
+                match payer.wait_for_other_copies().await {
+                    Ok(()) => file.check_unpaid_rows(created).await?,
+                    Err(error) => {
+                        file.report_unknown(UnknownResult::LogUnavailable(format!("{error:#}")))
+                    }
+                }
+            }
         }
         Ok(file)
     }
@@ -189,14 +201,21 @@ impl<'a> FilePayment<'a> {
         Ok(())
     }
 
+    /// Gives each open row an unknown result.
+    fn report_unknown(&mut self, cause: UnknownResult) {
+        let status = Some(PaymentStatus::Unknown {
+            id: None,
+            cause: cause.into(),
+        });
+        for chunk in &mut self.chunks {
+            chunk.decide_open_orders(|_| status.clone());
+        }
+    }
+
     async fn check_unpaid_rows(&mut self, created: Timestamp) -> Result<()> {
         let latest = self.payer.wait_for_block_time(created).await;
         if latest < created {
-            let cause = Arc::new(UnknownResult::FileAfterLatestBlock { created, latest });
-            let status = Some(PaymentStatus::Unknown { id: None, cause });
-            for chunk in &mut self.chunks {
-                chunk.decide_open_orders(|_| status.clone());
-            }
+            self.report_unknown(UnknownResult::FileAfterLatestBlock { created, latest });
             return Ok(());
         }
         for state_file in self.payer.iter_state_files() {

@@ -30,6 +30,7 @@ mod payment;
 mod payment_key;
 mod policy;
 mod readiness;
+mod receipt_backfill;
 mod reference;
 mod rotation;
 mod run;

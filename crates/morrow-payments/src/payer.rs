@@ -409,6 +409,11 @@ impl Payer {
         std::iter::once(&self.log).chain(self.predecessors.iter().map(|it| &it.log))
     }
 
+    /// See [`LogReader::wait_for_other_copies`].
+    pub(crate) async fn wait_for_other_copies(&self) -> Result<()> {
+        self.log.wait_for_other_copies().await
+    }
+
     /// Waits for a block from `time` on, and returns the time of the latest one that has been read.
     pub(crate) async fn wait_for_block_time(&self, time: Timestamp) -> Timestamp {
         // A time that is in the future by the local clock too is more likely a mistake than an outage.
@@ -442,7 +447,11 @@ impl Payer {
         verifier.verify(receipt).is_ok()
     }
 
-    async fn request_receipt(&self, settlement: Settlement) -> Result<Receipt> {
+    pub(crate) fn get_client(&self) -> &Client {
+        &self.log.client
+    }
+
+    pub(crate) async fn request_receipt(&self, settlement: Settlement) -> Result<Receipt> {
         let Settlement {
             sender, id, height, ..
         } = settlement;

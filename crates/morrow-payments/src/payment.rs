@@ -43,7 +43,7 @@ pub enum Origin {
     /// Any difference in the text makes another reference.
     Program,
     /// Like `Program`, with the time that a reference window needs. Such a reference cannot be another
-    /// spelling of an earlier one, because two copies may disagree on whether that is forgotten.
+    /// spelling of a much earlier one, because two copies may disagree on whether that is forgotten.
     Request {
         /// When the payment was first requested. Every repeat has the same time.
         created: Timestamp,

@@ -28,6 +28,15 @@ pub(crate) struct Retirement {
     pub successor: Option<PublicKey>,
 }
 
+/// What the log has shown of a retired key's payments from its cutover on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum LateTransfers {
+    None,
+    /// The id of the first one. No successor pays until the user has confirmed it.
+    Found([u8; 16]),
+    Confirmed,
+}
+
 impl Retirement {
     /// The cutover is the first start of a slot from `earliest` on, which leaves no time at which
     /// neither key pays. It is also after the slot of `cursor`, whose ids may be signed already.

@@ -80,7 +80,7 @@ pub enum Refusal {
     UnknownSpelling(Settlement),
     #[error("is another spelling of the earlier reference {}", describe_reference(.0))]
     OtherSpelling(Option<Reference>),
-    #[error("is another spelling of the earlier reference {}, which a request with a creation time or a key with a reference window cannot have", describe_reference(.0))]
+    #[error("is another spelling of the earlier reference {}, which a reference window may forget. A request can have another spelling only if it was created at most five minutes after that payment, and a file with a reference window never can", describe_reference(.0))]
     ForbiddenSpelling(Option<Reference>),
     #[error(
         "may have been paid before the reference window, so it needs a creation time of at least {0}. Search your ledger for an older payment, and never change its time"

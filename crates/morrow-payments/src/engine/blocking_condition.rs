@@ -6,6 +6,7 @@ use morrow_types::TransferId;
 
 use super::Engine;
 use crate::account::Account;
+use crate::rotation::LateTransfers;
 
 /// Why the state file pays nothing until the user acts.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -22,6 +23,10 @@ pub enum BlockingCondition {
         "the log has transfers of this key whose ids this token does not derive, such as id {0}. If another program or another model of token paid references with them, this token would pay those again. If they paid no reference that you could submit again, run `morrow reconcile --ignore-unknown-ids {0}`"
     )]
     UnknownTokenId(TransferId),
+    #[error(
+        "the key has paid after its cutover, first with id {0}, so it and its successor can pay the same reference. Stop each copy that lacks the updated key file, and each gateway of a release before 0.5.0, which ignores the cutover. Search your ledger for references that both keys have paid, and run `morrow reconcile --ignore-late-ids {0}`"
+    )]
+    LateId(TransferId),
 }
 
 impl BlockingCondition {
@@ -47,6 +52,9 @@ impl Engine {
             return Ok(Some(BlockingCondition::OtherNetwork(
                 self.get_network(number).id,
             )));
+        }
+        if let LateTransfers::Found(id) = self.summary.late_transfers {
+            return Ok(Some(BlockingCondition::LateId(TransferId::from_bytes(id)?)));
         }
         let unknown_id = self.get_network(self.network_number).unknown_id;
         let unknown_id = unknown_id.filter(|_| self.summary.may_lack_random_ids);

@@ -120,7 +120,7 @@ impl Engine {
             .min(self.get_network(self.network_number).unrecorded_until_ms)
     }
 
-    fn get_slot_end_ms(&self, timestamp_ms: u64) -> u64 {
+    pub fn get_slot_end_ms(&self, timestamp_ms: u64) -> u64 {
         let schedule = self.account.schedule;
         schedule.get_start_ms(schedule.get_slot(timestamp_ms) + 1)
     }

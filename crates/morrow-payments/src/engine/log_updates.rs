@@ -112,7 +112,8 @@ impl Engine {
     ) -> Result<bool> {
         let settlement = Settlement::from(receipt);
         let anchors = &mut self.get_cursor().anchors;
-        if settlement.height > anchors.last_transfer_height {
+        let is_first_of_block = settlement.height > anchors.last_transfer_height;
+        if is_first_of_block {
             anchors.last_transfer_height = settlement.height;
             anchors.last_transfer_ms = receipt.certified.header.timestamp_ms;
         }
@@ -124,6 +125,7 @@ impl Engine {
             }
             return Ok(false);
         }
+        self.check_cutover(receipt, is_first_of_block);
         let payment = Payment::from(receipt.transfer.to_ref());
         let digest = payment.compute_digest(&id);
         let recorded = entry

@@ -1,10 +1,11 @@
 //! The end of a key's payments.
 
 use anyhow::{Result, anyhow};
+use morrow_types::Receipt;
 
 use super::Engine;
 use crate::Timestamp;
-use crate::rotation::Retirement;
+use crate::rotation::{LateTransfers, Retirement};
 
 impl Engine {
     /// Returns the cutover if the key may sign no id at the cursor's time, or at `min_time` if that is later.
@@ -12,6 +13,25 @@ impl Engine {
         let time = Timestamp(self.get_network(self.network_number).timestamp_ms).max(min_time);
         let retirement = self.summary.retirement?;
         (!retirement.permits_slot(self.account.schedule, time)).then_some(retirement.cutover)
+    }
+
+    /// Records a payment of the key that its cutover forbids. The error is logged if `is_first_of_block`.
+    pub(super) fn check_cutover(&mut self, receipt: &Receipt, is_first_of_block: bool) {
+        let (id, header) = (
+            receipt.transfer.to_ref().get_id(),
+            &receipt.certified.header,
+        );
+        let retirement = self.summary.retirement.filter(|it| it.successor.is_some());
+        if retirement.is_none_or(|it| header.timestamp_ms < it.cutover.0) {
+            return;
+        }
+        if is_first_of_block {
+            let (key, height) = (self.account.sender, header.height);
+            tracing::error!(%key, %id, %height, "a replaced key has paid after its cutover");
+        }
+        if self.summary.late_transfers == LateTransfers::None {
+            self.summary.late_transfers = LateTransfers::Found(*id.as_bytes());
+        }
     }
 
     pub fn set_retirement(&mut self, retirement: Retirement) -> Result<()> {

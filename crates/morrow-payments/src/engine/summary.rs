@@ -14,7 +14,7 @@ use super::errors::UnconfirmedCursor;
 use super::trust::StoredTrust;
 use crate::Timestamp;
 use crate::id::Tag;
-use crate::rotation::Retirement;
+use crate::rotation::{LateTransfers, Retirement};
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
 /// gateway too.
@@ -59,6 +59,11 @@ pub struct Summary {
     pub has_reused_tags: bool,
     /// Whether a generation has withdrawn blocks whose payments may have been forgotten.
     pub has_forgotten_losses: bool,
+    /// The rows whose receipts may be missing, because they are older than the storage of receipts.
+    pub unchecked_receipt_rows: Range<u64>,
+    pub late_transfers: LateTransfers,
+    /// Set in a backup until it sends a row of a file. Its original may have rows in flight.
+    pub is_backup: bool,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
@@ -231,6 +236,9 @@ impl Summary {
             service_marks: BTreeMap::new(),
             has_reused_tags: false,
             has_forgotten_losses: false,
+            unchecked_receipt_rows: 0..0,
+            late_transfers: LateTransfers::None,
+            is_backup: false,
             unfinished_rows: RangeMap::new(),
             retirement: None,
             tag_key_fingerprint: None,

@@ -70,6 +70,16 @@ impl Engine {
         }
     }
 
+    /// Returns whether each copy that accepts a request from `created` remembers `entry`, and no other
+    /// payment of its tag can be that request's.
+    pub fn is_remembered_for(&mut self, entry: &Entry, created: Timestamp) -> Result<bool> {
+        let start_ms = created.0.saturating_sub(MAX_CREATION_LEAD_MS);
+        Ok(
+            (entry.settlement.is_none() || *self.get_order_times(entry).start() >= start_ms)
+                && !self.has_other_payment_since(entry, start_ms)?,
+        )
+    }
+
     /// Returns whether the reference of `payment` may have been used again for the later `attempt`.
     pub(super) fn may_be_forgotten(&self, payment: &Entry, attempt: &Entry) -> bool {
         let min_window_ms = MIN_REFERENCE_WINDOW.as_millis() as u64;

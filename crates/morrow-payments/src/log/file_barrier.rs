@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use morrow_client::{get_unix_ms, is_recent};
 use morrow_types::Network;
 use tokio::time::{Instant, sleep};
@@ -35,6 +35,21 @@ impl LogReader {
                 Err(error.context("a gateway may have payments in flight that it has not stored"))
             }
         }
+    }
+
+    /// Waits until every id has expired that another copy of the state file may have signed by now. It
+    /// must follow [`Self::wait_for_earlier_payments`].
+    pub async fn wait_for_other_copies(&self) -> Result<()> {
+        let end = self.state_file.get_slot_end().await?;
+        tracing::warn!(
+            "the state file is a backup, so its first file waits until {end} for the payments that the original may have in flight"
+        );
+        let has_ended = |progress: &Progress| progress.get_block_time() >= end;
+        (self
+            .wait_while_advancing(self.get_timeout(), has_ended)
+            .await)
+            .context("the original of the state file may have payments in flight")
+            .map(drop)
     }
 
     async fn wait_for_attempts(&self, latest_ms: u64) -> Result<()> {

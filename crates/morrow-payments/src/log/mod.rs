@@ -18,7 +18,7 @@ use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
 use morrow_client::{Client, SubmitterConfig, get_unix_ms};
 use morrow_types::{BlockGaps, Height, LogHeader, Network};
-pub use pruning::find_first_height;
+pub use pruning::{check_pruned, find_first_height};
 use quorum_read::QuorumReader;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout_at};

@@ -333,3 +333,19 @@ fn retired_key_refuses_only_the_requests_that_it_may_have_forgotten() {
         assert_eq!(is_refused, [has_payment, has_payment, false]);
     }
 }
+
+#[test]
+fn request_can_be_another_spelling_only_while_every_copy_remembers_the_first() {
+    let mut scenario = Scenario::new(None);
+    for reference in ["42", "042"] {
+        scenario.pay_order(&scenario.create_request(reference));
+    }
+    scenario.advance_time(6 * MINUTE_MS);
+    assert!(matches!(
+        scenario.send_order(&scenario.create_request("0042")),
+        Decision::Refused {
+            refusal: Refusal::ForbiddenSpelling(_),
+            ..
+        }
+    ));
+}

@@ -19,6 +19,7 @@ use super::claim::InodeClaim;
 use super::damage::classify_error;
 use super::lock_file::{Header, LockFile};
 use super::migration;
+use super::network_marker::NetworkMarker;
 use super::session::Session;
 use super::suspension::run_without_suspension;
 use crate::account::Account;
@@ -53,6 +54,7 @@ pub struct Database {
     _directory: SyncOnDrop,
     /// It holds the claim of the inode.
     attempt_logs: AttemptLogs,
+    network_marker: NetworkMarker,
     lock_file: LockFile,
 }
 
@@ -158,8 +160,11 @@ impl Database {
             connection,
             _directory: directory,
             attempt_logs: attempt_logs.clone(),
+            network_marker: NetworkMarker::read_file(&real_path, account.sender)?,
             lock_file,
         };
+        let marked_id =
+            (file.network_marker.get_network_id()).filter(|it| *it != account.network.id);
         let ended_segments = attempt_logs.list_ended_segments()?;
         // A generation also withdraws the attempts of a service that is still running.
         let needs_attempts = |it: &mut Engine| {
@@ -168,8 +173,12 @@ impl Database {
         };
         if is_adopted || is_alone || !ended_segments.is_empty() || file.query_flag(needs_attempts) {
             let migrated_paths = file.run_transaction(|engine| {
+                engine.summary.is_backup |=
+                    header.is_unused_or_backup() && engine.summary.current_network.is_some();
                 if is_adopted {
                     engine.adopt_network();
+                } else if let (None, Some(id)) = (engine.summary.current_network, marked_id) {
+                    engine.summary.current_network = Some(engine.add_network(id));
                 }
                 attempt_logs.import_attempts(engine)?;
                 if !is_alone {
@@ -214,7 +223,10 @@ impl Database {
                 return Ok(value);
             };
             drop(session);
-            let result = (manifest.write_commit(&transaction, &commit))
+            let summary = &commit.summary;
+            let network_id = (summary.current_network).map(|it| summary.networks[it as usize].id);
+            let result = (network_id.map_or(Ok(()), |it| self.network_marker.set_network_id(it)))
+                .and_then(|()| manifest.write_commit(&transaction, &commit))
                 .and_then(|()| Ok(transaction.commit()?));
             (self.session.lock()).finish_commit(&commit, result.is_ok().then_some(manifest));
             result.map(|()| value)

@@ -48,6 +48,14 @@ impl Header {
         self.0[APPLICATION_ID_RANGE] == LEGACY_APPLICATION_ID.to_be_bytes()
     }
 
+    /// A file of format 6 or later leaves rollback mode at its first use, so this is true for an unused
+    /// file, and for the result of `VACUUM INTO`.
+    pub fn is_unused_or_backup(&self) -> bool {
+        self.is_database()
+            && self.is_in_rollback_mode()
+            && self.get_field(USER_VERSION_RANGE) >= FIRST_STAMPED_VERSION
+    }
+
     /// Such a file, as from `VACUUM INTO`, has no write-ahead log of its own.
     fn is_in_rollback_mode(&self) -> bool {
         self.0[WRITE_VERSION_OFFSET] == 1

@@ -7,6 +7,7 @@ mod damage;
 mod file;
 mod lock_file;
 mod migration;
+mod network_marker;
 mod overrides;
 mod retirement;
 mod session;
@@ -135,6 +136,25 @@ impl StateFile {
             .await
     }
 
+    /// Returns the first block time after the slot of the latest block that the file has read. Every id
+    /// that a copy of the key has signed at or before that block has expired by then.
+    pub async fn get_slot_end(&self) -> Result<Timestamp> {
+        self.query(|engine| {
+            let latest_ms = engine.get_cursor().timestamp_ms;
+            Ok(Timestamp(engine.get_slot_end_ms(latest_ms)))
+        })
+        .await
+    }
+
+    /// Makes the first file wait as that of a backup does, for a state file that replaces a lost one.
+    pub async fn mark_as_backup(&self) -> Result<()> {
+        self.execute(|engine| {
+            engine.summary.is_backup = true;
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns whether the file itself names the network on which it pays.
     pub async fn has_network(&self) -> Result<bool> {
         self.query(|engine| Ok(engine.summary.current_network.is_some()))
@@ -142,7 +162,7 @@ impl StateFile {
     }
 
     /// Returns whether the cursor had reached the key's cutover in the latest job.
-    pub(crate) fn is_retired(&self) -> bool {
+    pub fn is_retired(&self) -> bool {
         self.threads.get_activity().is_retired
     }
 
@@ -237,6 +257,12 @@ impl StateFile {
             engine.set_service_id(service_id);
             engine.summary.reference_window_ms =
                 reference_window.map(|it| u64::try_from(it.as_millis()).unwrap_or(u64::MAX));
+            if !stores_receipts {
+                engine.summary.unchecked_receipt_rows = 0..0;
+            } else if !engine.get_cursor().has_flag(summary::STORES_RECEIPTS) {
+                let summary = &mut engine.summary;
+                summary.unchecked_receipt_rows = summary.first_row_id..summary.next_row_id;
+            }
             engine
                 .get_cursor()
                 .set_flag(summary::STORES_RECEIPTS, stores_receipts);
@@ -259,6 +285,11 @@ impl StateFile {
             Ok(())
         })
         .await
+    }
+
+    /// Returns whether the transfer of `receipt` is of this key, or of one of its accounts.
+    pub fn has_signed(&self, receipt: &Receipt) -> bool {
+        self.account.has_signed(receipt.transfer.to_ref())
     }
 
     /// Records a receipt that the caller has verified. Returns whether it settled a reference.

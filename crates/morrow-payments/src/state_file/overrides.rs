@@ -9,6 +9,7 @@ use morrow_types::TransferId;
 
 use super::StateFile;
 use crate::engine::{BlockingCondition, Engine};
+use crate::rotation::LateTransfers;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{Reference, Timestamp};
 
@@ -49,6 +50,14 @@ impl StateFile {
         )
         .await
         .with_context(|| format!("cannot ignore id {first_id}"))
+    }
+
+    /// Lets the key's successor pay although the key has paid after its cutover, on the user's word that
+    /// no copy of it pays any more. `first_id` is that of the first such transfer.
+    pub async fn ignore_late_ids(&self, first_id: TransferId) -> Result<()> {
+        self.lift_condition(BlockingCondition::LateId(first_id), |_| Ok(()))
+            .await
+            .with_context(|| format!("cannot ignore id {first_id}"))
     }
 
     /// Forgets the attempt at `reference`, on the user's word that its id was not and will not be
@@ -119,6 +128,9 @@ impl StateFile {
             match expected {
                 BlockingCondition::OtherNetwork(_) => {
                     engine.summary.current_network = Some(engine.network_number);
+                }
+                BlockingCondition::LateId(_) => {
+                    engine.summary.late_transfers = LateTransfers::Confirmed;
                 }
                 _ => engine.summary.may_lack_random_ids = false,
             }

@@ -52,8 +52,9 @@ struct OrderedTransfer {
     receiver: PublicKey,
     amount: Amount,
     currency: String,
-    /// Hexadecimal.
-    memo: String,
+    /// Hexadecimal. Without a receipt it is unknown, because an earlier request may have had another deadline.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    memo: Option<String>,
 }
 
 impl TransferResult {
@@ -75,6 +76,7 @@ impl TransferResult {
         status: &'static str,
         settlement: Settlement,
         payment: &Payment,
+        receipt: Option<&Receipt>,
     ) -> Self {
         let ordered = OrderedTransfer {
             height: settlement.height,
@@ -82,7 +84,7 @@ impl TransferResult {
             receiver: payment.receiver,
             amount: Amount(payment.amount),
             currency: payment.currency.to_string(),
-            memo: hex::encode(&payment.memo),
+            memo: receipt.map(|it| hex::encode(it.transfer.to_ref().get_memo())),
         };
         Self {
             ordered: Some(ordered),
@@ -95,7 +97,7 @@ impl TransferResult {
         let (transfer, header) = (receipt.transfer.to_ref(), &receipt.certified.header);
         Self {
             timestamp_ms: Some(header.timestamp_ms),
-            ..Self::from_settlement(status, receipt.into(), &transfer.into())
+            ..Self::from_settlement(status, receipt.into(), &transfer.into(), Some(receipt))
         }
     }
 

@@ -99,7 +99,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     {
         let cutover = Timestamp(cutover_ms);
         tracing::info!(
-            "the new key pays from {cutover} on. Before then, give every other copy of a predecessor its updated key file"
+            "the new key pays from {cutover} on. Before then, give every other copy of a predecessor its updated key file, and stop or upgrade each of its gateways of a release before 0.5.0, which ignores the cutover"
         );
         result["cutover"] = cutover.to_string().into();
     }

@@ -58,6 +58,10 @@ pub struct Arguments {
     /// they pay no reference
     #[arg(long, value_name = "ID")]
     ignore_unknown_ids: Option<TransferId>,
+    /// Accept a predecessor's transfers after its cutover, from this first one on. You confirm that no
+    /// copy of it pays a reference any more
+    #[arg(long, value_name = "ID")]
+    ignore_late_ids: Option<TransferId>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -104,16 +108,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Some(network_id) => account.adopt_state_file(&key, &network, network_id).await?,
             None => account.open_state_file(&key, &arguments.connection).await?,
         };
+        if arguments.adopt_state.is_some() && genesis.is_production() {
+            state_file.mark_as_backup().await?;
+        }
         state_file.synchronize_genesis(&genesis).await?;
         state_file.synchronize_trust(verifier.clone()).await?;
-        if let Some(previous_id) = arguments.switch_network {
-            (state_file.switch_network(previous_id, arguments.ignore_unrecorded_attempts)).await?;
-        }
-        if let Some(first_id) = arguments.ignore_unknown_ids {
-            state_file.ignore_unknown_ids(first_id).await?;
-        }
         let mut state_files = vec![&state_file];
         state_files.extend(predecessors.iter().map(|it| &it.state_file));
+        if let Some(id) = arguments.switch_network {
+            let is_ignored = arguments.ignore_unrecorded_attempts;
+            confirm_in_any(&state_files, |it| it.switch_network(id, is_ignored)).await?;
+        }
+        if let Some(first_id) = arguments.ignore_unknown_ids {
+            confirm_in_any(&state_files, |it| it.ignore_unknown_ids(first_id)).await?;
+        }
+        if let Some(first_id) = arguments.ignore_late_ids {
+            confirm_in_any(&state_files, |it| it.ignore_late_ids(first_id)).await?;
+        }
         for created in &arguments.abandon_file {
             abandon_file(&state_files, *created).await?;
         }
@@ -127,48 +138,53 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .connection
                 .connect(ClientConfig::default())
                 .await?;
-            match arguments.skip_pruned.map(Height) {
-                Some(height) => {
-                    skip_blocks(
-                        &client,
-                        &state_file,
-                        height,
-                        arguments.ignore_unrecorded_attempts && arguments.switch_network.is_none(),
-                    )
-                    .await?
-                }
-                None => create_payer(&client, &state_file).read_log().await?,
+            if let Some(height) = arguments.skip_pruned.map(Height) {
+                let is_ignored =
+                    arguments.ignore_unrecorded_attempts && arguments.switch_network.is_none();
+                skip_blocks(&client, &state_files, height, is_ignored).await?;
             }
+            create_payer(&client, &state_file).read_log().await?;
             for predecessor in &state_files[1..] {
                 (create_payer(&client, predecessor).read_log().await)
                     .with_context(|| format!("for the predecessor {}", predecessor.get_sender()))?;
             }
             return print_summary(&state_files, arguments.json).await;
         }
-        import_archives(&state_file, archive, &verifier).await?;
+        for state_file in &state_files {
+            import_archives(state_file, archive, &verifier).await?;
+        }
         for path in receipt {
-            let result = state_file
-                .add_receipt(read_receipt_file(path, &network, &verifier)?)
-                .await;
+            let receipt = read_receipt_file(path, &network, &verifier)?;
+            let signer = state_files.iter().find(|it| it.has_signed(&receipt));
+            let result = signer.unwrap_or(&state_files[0]).add_receipt(receipt).await;
             if !result.with_context(|| format!("cannot record {}", path.display()))? {
                 tracing::warn!("{} is for no unpaid reference", path.display());
             }
         }
         // Concurrent calls share a commit, and an interrupted file can leave 81,920 attempts.
         let removals = assume_unpaid.iter().map(|reference| {
-            state_file.forget_attempt(
-                reference
-                    .clone()
-                    .with_account(arguments.account_name.as_ref()),
-            )
+            let reference = (reference.clone()).with_account(arguments.account_name.as_ref());
+            confirm_in_any(&state_files, move |it| it.forget_attempt(reference.clone()))
         });
-        let confirmations = assume_paid
-            .iter()
-            .map(|reference| state_file.confirm_spelling(reference.clone()));
+        let confirmations = (assume_paid.iter()).map(|reference| {
+            confirm_in_any(&state_files, |it| it.confirm_spelling(reference.clone()))
+        });
         let results = [join_all(removals).await, join_all(confirmations).await];
         results.into_iter().flatten().collect::<Result<()>>()?;
         print_summary(&state_files, arguments.json).await
     })
+}
+
+/// Runs `confirm` for each of `state_files`. If all refuse, it fails with the error of the first.
+async fn confirm_in_any<'a, F: Future<Output = Result<()>>>(
+    state_files: &[&'a StateFile],
+    confirm: impl Fn(&'a StateFile) -> F,
+) -> Result<()> {
+    let results = join_all(state_files.iter().copied().map(confirm)).await;
+    let result = results
+        .into_iter()
+        .reduce(|first, next| first.or_else(|error| next.or(Err(error))));
+    result.context("there is no state file")?
 }
 
 /// A file that was interrupted around a cutover has rows in several of `state_files`.
@@ -188,25 +204,47 @@ fn create_payer(client: &Client, state_file: &StateFile) -> Payer {
     Payer::new(client.clone(), state_file.clone(), PayerConfig::default())
 }
 
+/// Skips in each of `state_files` that cannot read `first_skipped`, and in each predecessor that has every
+/// block up to its cutover.
 async fn skip_blocks(
     client: &Client,
-    state_file: &StateFile,
+    state_files: &[&StateFile],
     first_skipped: Height,
     ignores_unrecorded_attempts: bool,
 ) -> Result<()> {
-    let create_payer = || create_payer(client, state_file);
-    let next_height = state_file.get_next_height().await?;
+    let (mut heights, mut blocked) = (Vec::new(), Vec::new());
+    for state_file in state_files {
+        heights.push(state_file.get_next_height().await?);
+    }
     ensure!(
-        first_skipped == next_height,
-        "no block was skipped, because the first unread block is {next_height}, not {first_skipped}"
+        heights.contains(&first_skipped),
+        "no block was skipped, because the first unread block is {}, not {first_skipped}",
+        heights[0]
     );
+    let mut is_needed = false;
+    for (index, (state_file, height)) in state_files.iter().zip(heights).enumerate() {
+        if (height == first_skipped || (index > 0 && state_file.is_retired()))
+            && create_payer(client, state_file).read_log().await.is_err()
+        {
+            is_needed |= height == first_skipped;
+            blocked.push(*state_file);
+        }
+    }
     ensure!(
-        create_payer().read_log().await.is_err(),
+        is_needed,
         "the state file needs no pruned block, so omit --skip-pruned"
     );
     if ignores_unrecorded_attempts {
-        state_file.ignore_unrecorded_attempts().await?;
+        confirm_in_any(&blocked, StateFile::ignore_unrecorded_attempts).await?;
     }
+    for state_file in blocked {
+        skip_all_gaps(client, state_file).await?;
+    }
+    Ok(())
+}
+
+async fn skip_all_gaps(client: &Client, state_file: &StateFile) -> Result<()> {
+    let create_payer = || create_payer(client, state_file);
     create_payer().skip_pruned_blocks().await?;
     // The oldest blocks that remain can end at a gap, which needs another skip.
     loop {

@@ -134,6 +134,7 @@ pub fn migrate_in_place(
             write_changes(&mut engine, reader)?;
         }
     }
+    engine.summary.unchecked_receipt_rows = 1..engine.summary.next_row_id;
     engine.mark_attempts_as_unfinished_file()?;
     write_changes(&mut engine, reader)
 }

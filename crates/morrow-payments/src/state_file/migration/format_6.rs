@@ -39,7 +39,14 @@ pub fn migrate_format_6(connection: &Connection, account: &Account) -> Result<()
         <(SummaryPrefix, u64)>::deserialize(&mut rest).context(Damaged)?;
     check_sender(&prefix.0, &account.sender)?;
     let new = Summary::new(account.sender);
-    let added = (new.has_reused_tags, new.has_forgotten_losses);
+    let [first_row_id, next_row_id] = prefix.6;
+    let added = (
+        new.has_reused_tags,
+        new.has_forgotten_losses,
+        first_row_id..next_row_id,
+        new.late_transfers,
+        new.is_backup,
+    );
     write_root(connection, &[&encode(&(prefix, added)), rest].concat())?;
     create_missing_tables(connection)?;
     Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)

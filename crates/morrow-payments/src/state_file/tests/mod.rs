@@ -361,6 +361,34 @@ fn foreign_newer_or_inconsistent_database_is_refused_on_every_run() {
     }
 }
 
+#[tokio::test]
+async fn restored_backup_from_before_the_first_use_is_refused_on_another_network() {
+    let fixture = Fixture::load(4);
+    let path = fixture.directory.path().join("new.state");
+    StateFile::create(&path, &fixture.key.public_key()).unwrap();
+    let backup = fs::read(&path).unwrap();
+    let use_network = async |id| {
+        fs::write(&path, &backup).unwrap();
+        let network = Network {
+            id,
+            ..fixture.network
+        };
+        let state_file = StateFile::open(&path, &fixture.key, &network, false).unwrap();
+        state_file
+            .execute(Engine::find_blocking_condition)
+            .await
+            .unwrap()
+    };
+    let [first_id, second_id] = [1, 2].map(|it| Digest([it; 32]));
+    for _ in 0..2 {
+        assert_eq!(use_network(first_id).await, None);
+    }
+    assert_eq!(
+        use_network(second_id).await,
+        Some(crate::engine::BlockingCondition::OtherNetwork(first_id))
+    );
+}
+
 #[test]
 fn database_of_another_key_is_refused() {
     let mut fixture = Fixture::load(3);

@@ -1,6 +1,7 @@
 //! Submits one transfer, which a reference or an id names.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_client::{Client, Outcome};
@@ -9,12 +10,15 @@ use morrow_payments::{
     AccountName, Order, Payer, Payment, PaymentStatus, Reference, Timestamp, parse_decimal_amount,
 };
 use morrow_types::{Amount, Currency, MAX_MEMO_BYTES, Memo, Network, Receipt, TransferId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{describe_failure, get_status_name};
 use crate::client::key_file::{AccountKey, Secret, parse_public_key};
 use crate::client::result::{ReferenceResult, TransferResult, write_receipt_file};
 use crate::output::UsageError;
+
+/// The limit on the wait for a receipt that only supplies the memo of the output.
+const MEMO_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "One transfer")]
@@ -124,12 +128,25 @@ impl TransferArguments {
                 settlement,
                 is_recorded,
             } => {
-                if self.receipt.is_some() {
-                    let receipt = payer.fetch_receipt(settlement).await?;
-                    self.write_receipt(payer.get_state_file().get_network(), &receipt)?;
-                }
+                let receipt = match &self.receipt {
+                    Some(_) => {
+                        let receipt = payer.fetch_receipt(settlement).await?;
+                        self.write_receipt(payer.get_state_file().get_network(), &receipt)?;
+                        Some(receipt)
+                    }
+                    None if is_json => (timeout(MEMO_TIMEOUT, payer.fetch_receipt(settlement))
+                        .await)
+                        .ok()
+                        .and_then(Result::ok),
+                    None => None,
+                };
                 (
-                    TransferResult::from_settlement(status_name, settlement, &order.payment),
+                    TransferResult::from_settlement(
+                        status_name,
+                        settlement,
+                        &order.payment,
+                        receipt.as_ref(),
+                    ),
                     is_recorded,
                 )
             }

@@ -3,6 +3,7 @@
 use morrow_payments::Timestamp;
 
 use super::*;
+use crate::payments::sources::prune_blocks;
 use crate::payments::{SHORT_LIFETIME, wait_for_time};
 use crate::support::assert_failure;
 
@@ -175,4 +176,75 @@ fn successor_is_unique_and_needs_the_cutover_in_both_key_files() {
         "a copy from before the rotation",
     );
     new.assert_paid(&network, []);
+}
+
+/// Returns the old and the new key after the cutover. `copy.key` is a copy of the old one from before.
+fn replace_key_without_its_copy(network: &TestNetwork) -> [Account; 2] {
+    let old = create_old_key(network);
+    network.run_script(&format!(
+        "cp -p {0}.key copy.key; cp -p {0}.key.state copy.key.state",
+        old.name
+    ));
+    let new = Account::generate_with_flags(network, "new", &format_rotation(&old.name));
+    wait_for_time(read_cutover_ms(network, &old));
+    network.run_json(&new.format_single("r1", 1));
+    [old, new]
+}
+
+fn pay_with_copy(network: &TestNetwork, old: &Account, reference: &str) -> std::process::Output {
+    network.run_client(&old.format_single(reference, 1).replace(&old.name, "copy"))
+}
+
+#[test]
+fn successor_stops_once_its_predecessor_has_paid_after_the_cutover() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let [old, new] = replace_key_without_its_copy(&network);
+    assert!(pay_with_copy(&network, &old, "late").status.success());
+    let transfers = network.read_ordered_transfers();
+    let late = transfers
+        .iter()
+        .find(|it| it["sender"] == old.key.to_string());
+    let flag = format!(
+        "--ignore-late-ids {}",
+        late.unwrap()["id"].as_str().unwrap()
+    );
+    let reconcile = new.format_command("reconcile", "");
+    for command in [&reconcile, &new.format_single("r2", 2)] {
+        assert_failure(&network.run_client(command), 1, &flag);
+    }
+    network.run_json(&(reconcile + &flag));
+    network.run_json(&new.format_single("r2", 2));
+    new.assert_paid(&network, [1, 2]);
+}
+
+/// A gateway of release 0.4 ignores the cutover in the same way.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_outdated_copy_repeats_no_payment_of_the_successor() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let [old, _] = replace_key_without_its_copy(&network);
+    let output = pay_with_copy(&network, &old, "r1");
+    assert!(
+        !output.status.success(),
+        "known issue: both keys have paid the reference"
+    );
+}
+
+#[test]
+fn skip_of_pruned_blocks_applies_to_a_predecessor() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let old = Account::generate_with_flags(&network, "old", "--accounts --genesis genesis.json");
+    let new =
+        Account::generate_with_flags(&network, "new", &(format_rotation("old") + " --accounts"));
+    wait_for_time(read_cutover_ms(&network, &old));
+    network.run_json(&(new.format_single("r1", 1) + " --account a"));
+    let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
+    network.read_blocks(0, height);
+    prune_blocks(&mut network, 4, height);
+    let output = network.run_client(&new.format_command("reconcile", ""));
+    let message = String::from_utf8(output.stderr).unwrap();
+    let flag = &message[message.rfind("--skip-pruned").unwrap()..];
+    let flag = Vec::from_iter(flag.split([' ', ':', '\n']).take(2)).join(" ");
+    network.run_json(&new.format_command("reconcile", &flag));
+    network.run_json(&(new.format_single("r2", 2) + " --account a"));
 }

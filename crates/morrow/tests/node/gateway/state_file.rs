@@ -322,3 +322,16 @@ fn stored_receipt_is_found_by_its_reference_without_a_node() {
         crate::support::assert_failure(&network.run_client(&format_command(reference)), 1, message);
     }
 }
+
+#[test]
+fn first_gateway_stores_the_receipts_of_earlier_files() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.write_rows(&network, 1..=1500));
+    network.run_json(&account.format_command("reconcile", ""));
+    let _gateway = GatewayProcess::start(&network, &account, "");
+    let connection = Connection::open(&account.state_path).unwrap();
+    wait_until("every receipt is stored", || {
+        connection.query_one(COUNT_RECEIPTS, (), |row| row.get(0)) == Ok(1500)
+    });
+}

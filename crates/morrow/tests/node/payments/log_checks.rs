@@ -174,6 +174,7 @@ fn payment_of_an_earlier_release_stays_paid_without_its_state_file() {
         &format!("--switch-network {}", network.get_network().id),
     ));
     let id = run_on_other(&command)[0]["id"].take();
+    network.run_script(&format!("rm {}.key.state.network", account.name));
     account.restore_state(&backup);
     network.run_json(&command.replace(
         "--reference aB3x",

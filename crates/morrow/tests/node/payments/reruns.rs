@@ -1,10 +1,12 @@
 //! Files that are cut, interrupted, rewritten or recurring.
 
+use std::time::Duration;
+
 use morrow_payments::{FilePayment, Order, Origin, Payer, Payment};
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::{Account, CREATED, HEADER, set_created_to_now};
+use super::{Account, CREATED, HEADER, SHORT_LIFETIME, set_created_to_now};
 use crate::client_support::parse_json_lines;
 use crate::support::{TestNetwork, assert_failure, wait_until};
 
@@ -74,14 +76,24 @@ fn recurring_file_needs_no_override_and_cannot_reuse_a_reference() {
 
 /// Leaves the state file as a kill between two chunks does.
 async fn pay_only_first_row(network: &TestNetwork, account: &Account, references: [&str; 2]) {
-    let state_file = account.open_state_file(network, &format!("{}.key.state", account.name));
-    let payer = Payer::new(
-        network.create_client(),
-        state_file.unwrap(),
-        Default::default(),
-    );
+    let payer = create_payer(network, account, &format!("{}.key.state", account.name));
+    let file = check_equal_rows(&payer, account, &references).await;
+    file.pay_chunk(&file.get_chunks()[0]).await.unwrap();
+}
+
+fn create_payer(network: &TestNetwork, account: &Account, state_name: &str) -> Payer {
+    let state_file = account.open_state_file(network, state_name).unwrap();
+    Payer::new(network.create_client(), state_file, Default::default())
+}
+
+/// Each row is a chunk.
+async fn check_equal_rows<'a>(
+    payer: &'a Payer,
+    account: &Account,
+    references: &[&str],
+) -> FilePayment<'a> {
     let created = CREATED.parse().unwrap();
-    let rows = references.map(|reference| Order {
+    let rows = references.iter().map(|reference| Order {
         reference: reference.parse().unwrap(),
         payment: Payment {
             receiver: account.key,
@@ -92,11 +104,79 @@ async fn pay_only_first_row(network: &TestNetwork, account: &Account, references
         origin: Origin::File { created },
         is_repeat_allowed: false,
     });
-    let chunks = rows.map(|row| Ok([row].into()));
-    let file = FilePayment::check_file(&payer, chunks, created)
+    let chunks = Vec::from_iter(rows.map(|row| Ok([row].into())));
+    FilePayment::check_file(payer, chunks, created)
         .await
+        .unwrap()
+}
+
+#[test]
+fn backup_sends_no_rewriting_of_a_row_that_its_original_has_in_flight() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = (0..)
+        .map(|index| {
+            Account::generate_with_flags(
+                &network,
+                &format!("bank-{index}"),
+                "--genesis genesis.json",
+            )
+        })
+        .find(|it| (20_000..30_000).contains(&it.get_remaining_slot_ms(&network)))
         .unwrap();
-    file.pay_chunk(&file.get_chunks()[0]).await.unwrap();
+    let backup_path = account.state_path.with_file_name("backup.state");
+    (rusqlite::Connection::open(&account.state_path).unwrap())
+        .execute("VACUUM INTO ?", [backup_path.to_str()])
+        .unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let names = [&format!("{}.key.state", account.name), "backup.state"];
+        let [original, backup] = names.map(|it| create_payer(&network, &account, it));
+        let first = check_equal_rows(&original, &account, &["INV-1"]).await;
+        // The transfer reaches a validator after the backup has read the end of the log.
+        let pay_late = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            first.pay_chunk(&first.get_chunks()[0]).await.unwrap()
+        };
+        let (_, rerun) = tokio::join!(pay_late, check_equal_rows(&backup, &account, &["1"]));
+        assert!(!rerun.is_payable());
+    });
+    account.assert_paid(&network, [1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_two_state_files_that_send_together_pay_no_rewriting() {
+    let network = TestNetwork::start(&[]);
+    let account = (0..)
+        .map(|index| Account::generate(&network, &format!("bank-{index}")))
+        .find(|it| it.get_remaining_slot_ms(&network) > 200_000)
+        .unwrap();
+    let signal_validators = |signal| (0..2).for_each(|it| network.signal_validator(it, signal));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let payers = ["first.state", "second.state"].map(|it| create_payer(&network, &account, it));
+        let first = check_equal_rows(&payers[0], &account, &["INV-1"]).await;
+        let second = check_equal_rows(&payers[1], &account, &["1"]).await;
+        let payments = [&first, &second].map(|it| it.pay_chunk(&it.get_chunks()[0]));
+        signal_validators(Signal::STOP);
+        let resume_validators = async {
+            for payer in &payers {
+                while payer
+                    .get_state_file()
+                    .list_unfinished_files()
+                    .await
+                    .unwrap()
+                    .is_empty()
+                {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            }
+            signal_validators(Signal::CONT);
+        };
+        tokio::join!(futures::future::try_join_all(payments), resume_validators)
+            .0
+            .unwrap();
+    });
+    let amounts = account.list_amounts(&network.read_ordered_transfers());
+    assert!(amounts.len() == 1, "known issue: the row is paid twice");
 }
 
 #[test]

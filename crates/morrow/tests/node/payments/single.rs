@@ -212,3 +212,14 @@ async fn rewriting_that_is_paid_after_the_check_of_a_file_still_refuses_its_row(
         "{second:?}"
     );
 }
+
+#[test]
+fn repeat_with_another_deadline_prints_the_ordered_memo() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let [first, repeat] = ["2100", "2101"].map(|year| {
+        let flag = format!(" --expires-at {year}-01-01T00:00:00Z");
+        network.run_json(&(account.format_single("r1", 1) + &flag))[0]["memo"].take()
+    });
+    assert!(first.is_string() && repeat == first, "{first} {repeat}");
+}

@@ -1,0 +1,35 @@
+# A rewritten file is paid twice on a copy of the state file
+
+Found by a model that tested release 0.5.0 on real processes. **It is fixed for a backup's first file, and otherwise open.**
+
+## How it showed
+
+One machine submitted a row as `INV-0`. Before the next block, another submitted it as `0`, on a backup of the state file. Both were paid.
+
+## Cause
+
+A file's check sees the log and its own state file. Another copy's transfers in flight are in neither.
+
+## Fix
+
+A state file knows that it is a backup if it is in rollback mode and names a network, as after the documented `VACUUM INTO`. Until it has sent a row, each file that passes its check waits for the end of the slot, and is checked again.
+Every transfer that the original had sent is then ordered or expired. A rebuilt state file on a production network does the same. On a development network it does not, because the fault runs rebuild one every few seconds.
+
+## What remains
+
+Two state files that both send files, or a copy from `cp`. The network removes only a repeated id. A row's id must depend on its reference alone, to meet a gateway's payment of it, so it cannot also meet a rewriting.
+A wait only moves the race, because two copies can end their waits together. Mutual exclusion needs a further ordered transfer:
+
+| Option (reasoned, not built) | Verdict |
+|---|---|
+| A marker transfer before each file | Every ledger would see a transfer that no row has, and a copy of release 0.5.0 would not take part. |
+| A marker only from copies | The original notices it only in the next slot, so each of a copy's files would wait that long, and a copy from `cp` does not know what it is. |
+| Send one row first, and check again | It still pays that row twice, and pays a part of a file that is then refused. |
+
+## Cost
+
+The first file on a backup waits for up to one slot, also with `--dry-run`.
+
+## Test
+
+`backup_sends_no_rewriting_of_a_row_that_its_original_has_in_flight`, and the expected failure `known_issue_two_state_files_that_send_together_pay_no_rewriting`.
