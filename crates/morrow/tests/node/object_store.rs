@@ -147,7 +147,9 @@ async fn observer_uploads_prunes_and_repairs_its_own_archive() {
 async fn observer_serves_no_archived_block_above_its_stored_height() {
     let mut network = create_archiving_network();
     let earlier = network.submit_transfers(1, 0).await.remove(0);
-    let first_height = earlier.certified.header.height.0 + 1;
+    // The observer also fetches the duplicate window before its first height.
+    network.wait_until_pruned(1, earlier.certified.header.height.0);
+    let first_height = network.get_metric(1, "morrow_durable_height") as u64;
     let log = network.read_log(0);
     fs::create_dir_all(network.get_path(OBSERVER, "")).unwrap();
     let line = format!(
