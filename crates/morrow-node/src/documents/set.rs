@@ -497,7 +497,7 @@ impl DocumentSet {
     }
 
     /// Returns the ids with which to ask another party for the missing documents. Above
-    /// [`MAX_QUERY_IDS`], it keeps those without which that party would withhold further ones.
+    /// the limit of a query, it keeps those without which that party would withhold further ones.
     pub fn list_ids(&self) -> Vec<DocumentId> {
         let mut entries = Vec::from_iter(self.entries.values());
         if entries.len() > MAX_QUERY_IDS {
