@@ -124,7 +124,6 @@ impl Catalog {
         }
         self.previously_held.remove(height..=height);
         self.dropped.remove(height..=height);
-        self.released.remove(height..=height);
         self.held.insert(height..=height);
         self.height = self.height.max(height);
         self.entries.insert(height, entry);

@@ -47,6 +47,7 @@ impl LostBlockTimer {
         self.0.extend(new_heights.into_iter().map(|it| (it, now)));
         let expired = (self.0.iter()).filter(|(_, since)| now >= **since + LOST_BLOCK_TIMEOUT);
         let expired = Vec::from_iter(expired.map(|(heights, _)| heights.clone()));
+        expired.iter().for_each(|it| self.0.remove(it.clone()));
         (store.get_catalog_mut().released).extend(expired.iter().cloned());
         Ok(expired.iter().map(to_range).collect())
     }

@@ -141,6 +141,7 @@ impl Store {
             catalog.damaged.insert(height..=height);
             catalog.unreported_damage.insert(height..=height);
             catalog.previously_held.insert(height..=height);
+            catalog.released.remove(height..=height);
             catalog.is_manifest_outdated = true;
         }
         Err(StorageError::Damaged(Height(height)))

@@ -142,9 +142,11 @@ impl Claims {
         for id in removed {
             let heights = self.find_possible_heights(*id);
             let mut lost = heights.iter().flat_map(|it| kept.gaps(it));
-            let first_height = heights.first().map(|it| it.start);
+            // Blocks with early ids stay below `first_height`.
+            let first_height =
+                (heights.first().map(|it| it.start)).max(self.first_heights.get(id).copied());
             let Some(Range { start, end }) =
-                lost.find(|it| Some(it.start) != first_height || is_retained(it.clone()))
+                lost.find(|it| Some(it.start) > first_height || is_retained(it.clone()))
             else {
                 continue;
             };

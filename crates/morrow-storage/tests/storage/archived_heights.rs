@@ -1,5 +1,6 @@
 //! A block that was ever stored is pruned only when it is past the period, uploaded and indexed.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use morrow_storage::{
     SenderIndexer,
 };
 use morrow_types::{DataRecord, Height};
+use proptest::prelude::*;
 use rustix::io::Errno;
 
 use crate::chain::*;
@@ -154,5 +156,96 @@ fn failing_or_lagging_archive_is_a_backlog() {
         assert_eq!(history.has_upload_backlog, expected);
         let claimed = opened.reader.get_inventory().archive.unwrap().heights;
         assert_eq!(claimed.contains(1), !is_failing);
+    }
+}
+
+#[test]
+fn block_that_fails_again_after_its_return_gets_a_new_timeout() {
+    let (disk, chain) = (create_disk(), create_chain());
+    let mut opened = open_disk(&disk, create_options(Some(1))).unwrap();
+    store_blocks(&mut opened, &chain, 1..50);
+    fail_block_read(&disk, &opened, &chain, 10);
+    let mut timer = LostBlockTimer::default();
+    for now in [Duration::ZERO, LOST_BLOCK_TIMEOUT] {
+        timer.release_blocks(&opened.reader, now).unwrap();
+    }
+    opened.reader.check_files().unwrap();
+    fail_block_read(&disk, &opened, &chain, 10);
+    assert!(
+        (timer
+            .release_blocks(&opened.reader, LOST_BLOCK_TIMEOUT)
+            .unwrap())
+        .is_empty()
+    );
+    set_verified_heights(&opened, &[[1, 10], [11, 50]]);
+    store_blocks(&mut opened, &chain, 50..51);
+    assert_eq!(opened.reader.get_first_height(), Height(10));
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Operation {
+    Block {
+        is_missed: bool,
+    },
+    /// The archive gets every block but the one that `choice` selects, and loses that one.
+    Upload {
+        choice: u64,
+    },
+    ReadError {
+        choice: u64,
+    },
+    FileCheck,
+    Restart,
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        10 => proptest::bool::weighted(0.2).prop_map(|is_missed| Operation::Block { is_missed }),
+        3 => any::<u64>().prop_map(|choice| Operation::Upload { choice }),
+        3 => any::<u64>().prop_map(|choice| Operation::ReadError { choice }),
+        1 => Just(Operation::FileCheck),
+        1 => Just(Operation::Restart),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn stored_block_is_pruned_only_past_the_period_and_with_a_copy(
+        operations in proptest::collection::vec(generate_operation(), 1..90),
+        retention_ms in proptest::option::of(0..200_000u64),
+    ) {
+        let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+        let mut opened = open_disk(&disk, create_options(retention_ms)).unwrap();
+        let (mut stored, mut archived) = (BTreeSet::new(), BTreeSet::new());
+        for operation in operations {
+            let end_height = chain.blocks.len() as u64 + 1;
+            match operation {
+                Operation::Block { is_missed } => {
+                    chain.add_blocks(1, 1, 10_000);
+                    if !is_missed {
+                        store_blocks(&mut opened, &chain, end_height..end_height + 1);
+                        stored.insert(end_height);
+                    }
+                }
+                Operation::Upload { choice } => {
+                    archived = BTreeSet::from_iter((1..end_height).filter(|it| *it != choice % end_height));
+                    set_verified_heights(&opened, &Vec::from_iter(archived.iter().map(|it| [*it, it + 1])));
+                }
+                Operation::ReadError { choice } => {
+                    let height = choice % end_height;
+                    if height > 0 && opened.reader.find_held_height(Height(height)).0 == height {
+                        fail_block_read(&disk, &opened, &chain, height);
+                    }
+                }
+                Operation::FileCheck => drop(opened.reader.check_files().unwrap()),
+                Operation::Restart => opened = open_disk(&disk, create_options(retention_ms)).unwrap(),
+            }
+            let retained = stored.split_off(&opened.reader.get_first_height().0);
+            for height in std::mem::replace(&mut stored, retained) {
+                let age_ms = chain.now_ms - chain.get_block(height).certified.header.timestamp_ms;
+                prop_assert!(archived.contains(&height), "block {height} has no copy");
+                prop_assert!(retention_ms.is_some_and(|it| age_ms > it), "block {height} is {age_ms} ms old");
+            }
+        }
     }
 }
