@@ -143,6 +143,14 @@ mod tests {
     /// The id is that of release 0.5.0 without `AWS_ENDPOINT_URL`, so mixed releases agree on it.
     #[test]
     fn store_id_of_a_bucket_depends_only_on_its_name() {
+        // A process cannot safely change its own environment, so the test repeats itself in a child.
+        if std::env::var_os("AWS_ENDPOINT_URL").is_none() {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command
+                .arg("store_id_of_a_bucket")
+                .env("AWS_ENDPOINT_URL", "http://127.0.0.1:9/");
+            assert!(command.status().unwrap().success());
+        }
         let compute_id = |url: &str| url.parse::<ArchiveUrl>().unwrap().compute_store_id();
         let location = (Some("history"), None::<String>);
         let expected = hash_parts(&[&encode(&("morrow/v1/object-store", location))]);
