@@ -241,7 +241,7 @@ pub struct Status {
     pub missing_block_count: u64,
     /// The number of missing blocks that no reachable peer supplies.
     pub unavailable_block_count: u64,
-    /// The number of absent blocks that every peer has pruned. They do not count as missing.
+    /// The number of absent blocks that every peer has pruned, and that the archive lacks. They do not count as missing.
     pub pruned_block_count: u64,
     /// The heights in `unavailable_block_count` and `pruned_block_count`.
     #[serde(skip)]

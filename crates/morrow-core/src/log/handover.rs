@@ -92,6 +92,6 @@ mod tests {
         assert_eq!(history.count_unavailable(&network), 1);
         log.enter_epoch(&io);
         log.sync.history.abandon_refused(3);
-        assert_eq!(log.sync.history.count_missing(), 1);
+        assert_eq!(log.sync.history.count_missing(&network), 1);
     }
 }

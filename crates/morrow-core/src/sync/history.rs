@@ -67,8 +67,23 @@ fn count_heights(range: &RangeInclusive<u64>) -> u64 {
 
 impl History {
     /// A fetched block counts until it is synced.
-    pub fn count_missing(&self) -> u64 {
-        self.missing.iter().map(count_heights).sum::<u64>() + self.unsynced.len() as u64
+    pub fn count_missing(&self, network: &Network) -> u64 {
+        let archived_count: u64 = self.iter_left_to_archive(network).map(count_heights).sum();
+        self.missing.iter().map(count_heights).sum::<u64>() - archived_count
+            + self.unsynced.len() as u64
+    }
+
+    fn is_archived(&self, height: u64) -> bool {
+        (self.inventory.archive.iter()).any(|it| it.heights.contains(height))
+    }
+
+    /// Iterates over the unavailable ranges that end in this validator's archive, as after a recovery
+    /// from archives. They count as pruned, because no disk needs to have them, but are still requested.
+    fn iter_left_to_archive(
+        &self,
+        network: &Network,
+    ) -> impl Iterator<Item = &RangeInclusive<u64>> {
+        (self.iter_unavailable(network)).filter(|it| self.is_archived(*it.end()))
     }
 
     /// Iterates over the missing ranges that no reachable peer supplied, and that a quorum lacks. This
@@ -83,7 +98,8 @@ impl History {
     }
 
     pub fn count_unavailable(&self, network: &Network) -> u64 {
-        self.iter_unavailable(network).map(count_heights).sum()
+        let ranges = (self.iter_unavailable(network)).filter(|it| !self.is_archived(*it.end()));
+        ranges.map(count_heights).sum()
     }
 
     /// Returns the unavailable and the pruned heights, as ascending ranges that do not touch.
@@ -98,11 +114,17 @@ impl History {
 
     /// Returns whether every missing block is unavailable, so that waiting would add none.
     pub fn is_complete(&self, network: &Network) -> bool {
-        self.count_missing() == self.count_unavailable(network)
+        self.count_missing(network) == self.count_unavailable(network)
     }
 
-    pub fn get_pruned_count(&self) -> u64 {
-        self.pruned.iter().map(count_heights).sum()
+    /// Leaves out the heights that the archive has.
+    pub fn get_pruned_count(&self, network: &Network) -> u64 {
+        let mut heights = self.pruned.clone();
+        heights.extend(self.iter_left_to_archive(network).cloned());
+        for archived in (self.inventory.archive.iter()).flat_map(|it| it.heights.to_range_set()) {
+            heights.remove(archived.start..=archived.end - 1);
+        }
+        heights.iter().map(count_heights).sum()
     }
 
     pub fn has_refusals(&self) -> bool {
@@ -245,7 +267,41 @@ impl History {
 
 #[cfg(test)]
 mod tests {
+    use morrow_crypto::Bls;
+    use morrow_types::{ArchiveInventory, Genesis, Parameters, RangeList};
+
     use super::*;
+
+    fn create_network() -> Network {
+        (Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]).0).to_network()
+    }
+
+    #[test]
+    fn refused_range_that_ends_in_the_archive_is_not_missing_and_is_still_requested() {
+        let (mut history, network) = (History::default(), create_network());
+        history.add_missing(Height(1)..=Height(9));
+        let get_counts = |history: &mut History, archived: std::ops::Range<u64>| {
+            Arc::make_mut(&mut history.inventory).archive = Some(ArchiveInventory {
+                heights: RangeList::from_ascending(std::iter::once(archived)),
+                ..Default::default()
+            });
+            [
+                History::count_missing,
+                History::count_unavailable,
+                History::get_pruned_count,
+            ]
+            .map(|count| count(history, &network))
+        };
+        assert_eq!(get_counts(&mut history, 1..20), [9, 0, 0]);
+        for peer in [1, 2].map(ValidatorIndex) {
+            history.record_held_height(peer, Height(9), Height(0));
+        }
+        history.record_refusals(Height(9), 2);
+        assert_eq!(get_counts(&mut history, 10..20), [9, 9, 0]);
+        assert_eq!(get_counts(&mut history, 4..20), [0, 0, 3]);
+        assert_eq!(get_counts(&mut history, 1..20), [0, 0, 0]);
+        assert_eq!(history.list_next_heights(1, 3), [Height(9)]);
+    }
 
     #[test]
     fn expiry_keeps_pinned_blocks_in_the_fetch_list() {
@@ -262,9 +318,9 @@ mod tests {
         history.record_held_height(ValidatorIndex(1), Height(9), Height(0));
         history.record_refusals(Height(9), 1);
         history.abandon_refused(1);
-        assert_eq!(history.get_pruned_count(), 9);
+        assert_eq!(history.get_pruned_count(&create_network()), 9);
         history.expire_through(Height(7), &RangeInclusiveSet::new());
-        assert_eq!(history.get_pruned_count(), 2);
+        assert_eq!(history.get_pruned_count(&create_network()), 2);
     }
 
     #[test]

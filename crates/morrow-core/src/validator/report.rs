@@ -135,7 +135,7 @@ impl Validator {
             has_lost_reports: !self.have_lost_reports_expired(),
             missing_block_count,
             unavailable_block_count: history.count_unavailable(&io.network),
-            pruned_block_count: history.get_pruned_count(),
+            pruned_block_count: history.get_pruned_count(&io.network),
             unavailable_gaps: history.list_unavailable_gaps(&io.network),
             healthy_peer_count: peers.iter().filter(|peer| peer.is_healthy).count(),
             voting: self.get_voting_state(),
