@@ -14,7 +14,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
@@ -414,10 +414,10 @@ record Message(String id, String definition, List<Payment> payments) {
     private static void checkSettlementTerms(String uetr, Element transaction) {
         var method = Xml.findText((Element) transaction.getParentNode(), "GrpHdr/SttlmInf/SttlmMtd");
         require(!method.equals(Optional.of("COVE")), "SttlmMtd is COVE, so a pacs.009 moves the funds");
-        // A date has no time zone, so it is due once it has begun anywhere.
-        LocalDate today = LocalDate.now(ZoneOffset.ofHours(14));
-        findSettlementDate(transaction).ifPresent(date -> require(!date.isAfter(today),
-                "the IntrBkSttlmDt " + date + " of UETR " + uetr + " is in the future"));
+        // A date has no time zone, so the hub's own applies. -Duser.timezone changes it.
+        ZoneId zone = ZoneId.systemDefault();
+        findSettlementDate(transaction).ifPresent(date -> require(!date.isAfter(LocalDate.now(zone)),
+                "the IntrBkSttlmDt " + date + " of UETR " + uetr + " is in the future in time zone " + zone));
         findSettlementTime(transaction, "FrTm").ifPresent(time -> require(!time.isAfter(Instant.now()),
                 "the FrTm " + time + " of UETR " + uetr + " is in the future"));
     }

@@ -33,6 +33,8 @@ class Hub:
         self.class_directory = class_directory
         self.urls = [f"http://{address}" for address in gateways.addresses]
         self.options: list[str] = []
+        # It is about noon there, so no date changes during a test.
+        self.zone = timezone(timedelta(hours=12 - datetime.now(UTC).hour))
         self.report_path = gateways.directory / "report.xml"
         rows = f"\ufeffBIC,address\r\nbbbbfrp0xxx,{RECEIVER}\r\n\r\nCCCCITM0;{OTHER_RECEIVER}"
         (gateways.directory / "banks.csv").write_text(rows)
@@ -40,7 +42,8 @@ class Hub:
     def pay_message(self, text: str, banks: str = "banks.csv") -> subprocess.CompletedProcess[str]:
         directory = self.gateways.directory
         (directory / "message.xml").write_text(text)
-        command = ["java", "-cp", str(self.class_directory), "PayMessage", ",".join(self.urls)]
+        command = ["java", f"-Duser.timezone=GMT{datetime.now(self.zone):%z}"]
+        command += ["-cp", str(self.class_directory), "PayMessage", ",".join(self.urls)]
         command += ["token", banks, "message.xml", self.report_path.name, *self.options]
         return subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
 
@@ -173,13 +176,16 @@ def test_transaction_that_is_not_due_or_has_a_cover_is_not_paid(hub: Hub) -> Non
         fields = f"<IntrBkSttlmDt>{time.date()}</IntrBkSttlmDt><SttlmTmReq>{request}</SttlmTmReq>"
         return PACS_008.replace("<ChrgBr>", fields + "<ChrgBr>")
 
-    later = datetime.now(UTC) + timedelta(minutes=10)
+    later = datetime.now(hub.zone) + timedelta(minutes=10)
     for message, expected in [
-        (add_terms(later + timedelta(days=2)), "IntrBkSttlmDt"),
+        (add_terms(later + timedelta(days=1)), "IntrBkSttlmDt"),
         (add_terms(later, f"<FrTm>{later.timetz()}</FrTm>"), "FrTm"),
         (PACS_008.replace("CLRG", "COVE"), "COVE"),
     ]:
         assert expected in hub.pay_message(message).stderr
+    hub.zone = timezone(timedelta(hours=-12))
+    easternmost_time = datetime.now(timezone(timedelta(hours=14)))
+    assert "IntrBkSttlmDt" in hub.pay_message(add_terms(easternmost_time)).stderr
     assert hub.gateways.read_transfers() == []
 
 
@@ -261,7 +267,7 @@ def test_reject_time_is_the_deadline(hub: Hub) -> None:
         fields += f"<SttlmTmReq><RjctTm>{time.timetz()}</RjctTm></SttlmTmReq>"
         return PACS_008.replace("<ChrgBr>", fields + "<ChrgBr>")
 
-    now = datetime.now(timezone(timedelta(hours=-5))).replace(microsecond=0)
+    now = datetime.now(hub.zone).replace(microsecond=0)
     earlier, later = now - timedelta(minutes=10), now + timedelta(minutes=10)
     assert "with an offset" in hub.pay_message(add_deadline(later.replace(tzinfo=None))).stderr
     assert hub.pay_message(add_deadline(earlier)).returncode == 1
