@@ -10,8 +10,9 @@ use axum::middleware::{Next, from_fn_with_state, map_request, map_request_with_s
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{any, get, post};
 use axum::{Extension, Router};
+use morrow_service::bodies::TimedBody;
 
-use crate::bodies::{DrainedBody, TimedBody};
+use crate::bodies::{BODY_TIMEOUT, DrainedBody};
 use crate::connection::ConnectionState;
 use crate::credentials::Access;
 use crate::error::ErrorCode;
@@ -84,7 +85,7 @@ async fn handle_request(
     responses
         .with_label_values(&[response.status().as_str()])
         .inc();
-    response.map(|body| Body::new(TimedBody::new(body, connection.write_timeout)))
+    response.map(|body| Body::new(TimedBody::new(body, BODY_TIMEOUT, connection.write_timeout)))
 }
 
 /// Returns whether the request has the token that can pay.

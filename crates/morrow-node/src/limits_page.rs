@@ -41,7 +41,7 @@ fn render_settings() -> String {
 |---|---|---|
 | `client_memory_mib` | {client_memory_mib} per client. Each buffer counts at its largest possible size. | A closed connection, `RESOURCE_EXHAUSTED` or `busy` |
 | `api_memory_mib` | {api_memory_mib} for all clients. Half is guaranteed in equal shares, and the own bank's clients get at least an eighth. | The same |
-| `client_timeout_seconds` | {client_timeout_seconds}, to finish a request, read a result or answer a ping | The call or connection ends. |
+| `client_timeout_seconds` | {client_timeout_seconds}, to finish a request, read a result or answer a ping | The call or connection ends, for an unread result after twice that time. |
 | `client_connections` | {client_connections} per client | The connection is closed. |
 | `client_streams` | {client_streams} open calls per client | `RESOURCE_EXHAUSTED` |
 | `client_pending_mib` | {client_pending_mib} of submissions per client | `busy` |

@@ -10,6 +10,7 @@
 //! | [`tls`], [`certificates`] | TLS 1.3 only, with a warning before a certificate expires. |
 //! | [`health`] | A failed health check is logged with its reason. |
 
+pub mod bodies;
 pub mod certificates;
 pub mod dependencies;
 pub mod health;

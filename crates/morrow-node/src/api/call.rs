@@ -8,7 +8,9 @@ use axum::body::Body;
 use axum::http::{Request, Response};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
+use morrow_service::bodies::TimedBody;
 use morrow_service::http2::copy_uri;
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::access::Admission;
@@ -53,17 +55,21 @@ impl Call {
     }
 }
 
-/// Admits or refuses `request` at once, and returns the future that serves it.
+/// Admits or refuses `request` at once, and returns the future that serves it. It cancels
+/// `write_timeout` if the client leaves a result unread.
 pub fn start_call(
     routes: &TowerToHyperService<axum::Router>,
     client: &Arc<Client>,
     admission: &Arc<Admission>,
+    write_timeout: CancellationToken,
     mut request: Request<Body>,
 ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
     copy_uri(&mut request);
     let admission = admission.clone();
     let path = request.uri().path();
     let is_streaming = STREAMING_METHODS.iter().any(|name| path.ends_with(name));
+    // A ledger may stop reading blocks, and such a stream holds only one piece.
+    let is_timed = !(path.ends_with("/StreamBlocks") || path.ends_with("/Watch"));
     // One poll of the connection can outlast a revocation, so each call and each frame is checked.
     let check_access =
         move || (admission.check_access()).map_err(|error| Status::unavailable(error.to_string()));
@@ -90,11 +96,16 @@ pub fn start_call(
                 check_access()?;
                 reserve_frame(frame, &call)
             });
-            if is_streaming {
+            let body = if is_streaming {
                 read_ahead(body, timeout)
             } else {
                 body
+            };
+            if !is_timed {
+                return body;
             }
+            // A stream that resumes within this time gets the status of `read_ahead` instead.
+            Body::new(TimedBody::new(body, 2 * timeout, write_timeout))
         }))
     }
 }
@@ -141,7 +152,15 @@ mod tests {
         let admission = Arc::new(admission.unwrap());
         let client = Client::create_all(&Limits::default(), 1, &Metrics::new().unwrap()).remove(0);
         let routes = TowerToHyperService::new(axum::Router::new().fallback(async || "block"));
-        let start = || start_call(&routes, &client, &admission, Request::new(Body::empty()));
+        let start = || {
+            start_call(
+                &routes,
+                &client,
+                &admission,
+                CancellationToken::new(),
+                Request::new(Body::empty()),
+            )
+        };
         let [before, during] = [start().await, start().await];
         let read_body = async |response: Result<Response<Body>, Infallible>| {
             response.unwrap().collect().await.unwrap().to_bytes()

@@ -15,6 +15,7 @@ use morrow_service::sockets::set_write_timeout;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::Authenticator;
@@ -120,11 +121,13 @@ impl Connection {
     pub async fn serve(self, routes: axum::Router) {
         let (capacity, client) = (self.capacity, &self.client);
         let routes = TowerToHyperService::new(routes);
+        let write_timeout = CancellationToken::new();
         let service = service_fn(|request: hyper::Request<Incoming>| {
             start_call(
                 &routes,
                 client,
                 &self.admission,
+                write_timeout.clone(),
                 request.map(axum::body::Body::new),
             )
         });
@@ -143,6 +146,10 @@ impl Connection {
             biased;
             error = self.admission.wait_until_revoked() => {
                 tracing::info!(client = client.index, %error, "closing the connection of a client that is no longer admitted");
+                return;
+            }
+            () = write_timeout.cancelled() => {
+                tracing::debug!(client = client.index, "closing a connection with an unread result");
                 return;
             }
             result = connection => result,

@@ -196,20 +196,6 @@ impl Drop for Reservation {
     }
 }
 
-/// Returns `bytes` as a buffer that drops `guard` with its last slice.
-pub fn attach_guard(
-    bytes: impl AsRef<[u8]> + Send + 'static,
-    guard: impl Send + 'static,
-) -> bytes::Bytes {
-    struct Guarded<B, G>(B, G);
-    impl<B: AsRef<[u8]>, G> AsRef<[u8]> for Guarded<B, G> {
-        fn as_ref(&self) -> &[u8] {
-            self.0.as_ref()
-        }
-    }
-    bytes::Bytes::from_owner(Guarded(bytes, guard))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

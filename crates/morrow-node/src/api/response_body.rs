@@ -10,13 +10,13 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
+use morrow_service::bodies::attach_guard;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::call::Call;
-use super::quota::attach_guard;
 use crate::MIB;
 use crate::lock::Mutex;
 

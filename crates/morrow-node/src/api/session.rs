@@ -9,6 +9,7 @@ use morrow_api::{
     Answer, BusyReason, CreditDivider, CreditStream, ExpiryKey, OrderedSubmission, proto,
 };
 use morrow_core::Refusal;
+use morrow_service::bodies::attach_guard;
 use morrow_types::{DurableBlock, Transfer, TransferError};
 use slab::Slab;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -17,7 +18,7 @@ use tonic::Status;
 use super::Api;
 use super::client::Client;
 use super::lookup::Query;
-use super::quota::{Reservation, attach_guard};
+use super::quota::Reservation;
 use super::router::{MAX_SESSION_SLOTS, SessionEvent, create_ticket};
 
 /// The bookkeeping of one pending submission, here and in the machine.

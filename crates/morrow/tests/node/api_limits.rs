@@ -246,6 +246,26 @@ async fn block_pieces_that_wait_for_the_pacer_are_reserved() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_whose_results_are_not_read_end() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.edit_config(0, |config| {
+        config.limits.client_timeout_seconds = create_limit(2)
+    });
+    network.start_validators(0..VALIDATOR_COUNT);
+    for method in [SUBMIT_STREAM, METHODS[2]] {
+        let calls = connect(&network, 0).await;
+        let (response, mut stream) = open_call(&calls, method).await;
+        stream
+            .send_data(frame_message(&[]), method != SUBMIT_STREAM)
+            .unwrap();
+        let mut body = response.await.unwrap().into_body();
+        let result = tokio::time::timeout(TIMEOUT, body.data()).await.unwrap();
+        assert!(result.unwrap().is_err());
+        network.wait_for_metric(0, RESERVED_BYTES, 0.0);
+    }
+}
+
 fn open_socket(network: &TestNetwork, bytes: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(network.get_address(0, 1)).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
