@@ -89,6 +89,10 @@ pub enum RecoveryError {
     UnknownConfiguration,
     #[error("the generation's kept_segments do not match this validator's blocks")]
     WrongSegments,
+    #[error(
+        "no report has the time of block {0}, the first after a recovery of release 0.4.x, so the receipts that it has abandoned would stay valid"
+    )]
+    UnboundedSegment(Height),
     #[error("the generation installs the sender index {0}, which nothing certifies")]
     UnconfirmedSenderIndex(Digest),
     #[error("the generation does not list the sender index {0}")]

@@ -39,12 +39,12 @@
 //! `--weaken NAME` removes one rule, `--changes` adds changes of members, and `--archives` faulty
 //! object stores.
 //!
-//! # A log that release 0.4.0 or earlier has recovered
+//! # A log that a release before 0.5.0 has recovered
 //!
 //! Receipts that such a recovery abandoned still verify. Its first generation therefore records the
 //! heights, views and timestamps of each kept range, which approvers check against their blocks.
-//! Verifiers refuse all other old blocks. A bound is wider if its block is pruned or precedes the
-//! last 16 recoveries, and wrong clocks can defeat it.
+//! Verifiers refuse all other old blocks. The bound of a pruned block has only its timestamp, which
+//! wrong clocks can defeat. A recovery that no block lists is found only as an outage.
 
 mod admins;
 mod entry;

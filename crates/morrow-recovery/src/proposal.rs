@@ -6,9 +6,10 @@ use std::sync::Arc;
 use morrow_crypto::{Digest, GroupKey};
 use morrow_types::{
     Change, Configuration, GENERATION_FORMAT_VERSION, Generation, Genesis, Handover, Height,
-    KeptSegment, LogHeader, LogVerifier, MemberReport, get_fault_count,
+    KeptSegment, LogHeader, LogVerifier, MemberReport, Network, get_fault_count,
 };
 
+use crate::segments::find_unbounded_height;
 use crate::validator::MAX_SKIPPED_EPOCHS;
 use crate::{RecoveryError, Report};
 
@@ -22,6 +23,9 @@ pub struct ProposalOptions {
     pub configuration: Option<Arc<Configuration>>,
     /// See [`Generation::sender_indexes`].
     pub sender_indexes: Vec<Digest>,
+    /// Accepts that the blocks which an earlier recovery has abandoned stay valid, if most reports lack
+    /// the bound that would exclude them.
+    pub allows_unbounded_segments: bool,
 }
 
 /// Returns the generation that follows the latest one of `genesis`, and starts at `now_ms`.
@@ -70,9 +74,9 @@ pub fn propose_generation(
         parent: network.generation,
         kept: kept.and_then(|it| it.last_block.clone()),
         min_timestamp_ms: last_timestamp_ms + 1,
-        kept_segments: kept.map_or(Vec::new(), |it| {
-            choose_segments(&reports, it, &configuration)
-        }),
+        kept_segments: kept.map_or(Ok(Vec::new()), |it| {
+            choose_segments(&network, &reports, it, &configuration, options)
+        })?,
         sender_indexes: options.sender_indexes.clone(),
         reports: Vec::from_iter(
             summaries.filter(|it| configuration.change.find_index(it.member).is_some()),
@@ -153,24 +157,41 @@ fn find_handover(reports: &[&Report], header: &LogHeader) -> Option<Arc<Handover
 }
 
 /// No certificate covers the segments, so the reports that end with the block of `kept` vote on them.
+/// Members that have lost blocks report fewer or wider ones, so the most segments with f + 1 votes win.
 fn choose_segments(
+    network: &Network,
     reports: &[&Report],
     kept: &Report,
     configuration: &Configuration,
-) -> Vec<KeptSegment> {
+    options: &ProposalOptions,
+) -> Result<Vec<KeptSegment>, RecoveryError> {
+    let Some(last_block) = &kept.last_block else {
+        return Ok(Vec::new());
+    };
+    let fault_count = get_fault_count(configuration.change.members.len());
     let candidates = (reports.iter()).filter(|it| it.last_block == kept.last_block);
     let voters = candidates.clone().filter(|it| is_member(it, configuration));
-    let count_votes = |segments: &&Vec<_>| {
-        voters
+    let rank_segments = |segments: &&Vec<KeptSegment>| {
+        let vote_count = voters
             .clone()
             .filter(|it| it.segments == **segments)
-            .count()
+            .count();
+        let is_bounded = find_unbounded_height(network, last_block, segments).is_none();
+        let is_confirmed = vote_count > fault_count;
+        (
+            (is_bounded && is_confirmed).then_some(segments.len()),
+            vote_count > 0 && (is_bounded || options.allows_unbounded_segments),
+            vote_count,
+        )
     };
-    (candidates
-        .map(|it| &it.segments)
-        .max_by_key(count_votes)
-        .cloned())
-    .unwrap_or_default()
+    let segments = candidates.map(|it| &it.segments).max_by_key(rank_segments);
+    let segments = segments.cloned().unwrap_or_default();
+    match find_unbounded_height(network, last_block, &segments) {
+        Some(height) if !options.allows_unbounded_segments => {
+            Err(RecoveryError::UnboundedSegment(height))
+        }
+        _ => Ok(segments),
+    }
 }
 
 /// Anyone can write a report under an unused id.

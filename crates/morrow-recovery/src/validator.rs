@@ -6,13 +6,14 @@ use std::sync::Arc;
 use morrow_crypto::Digest;
 use morrow_storage::{BlockReader, Disk, Opened, Options};
 use morrow_types::{
-    Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis, Height,
-    LogHeader, LogRecord, LogVerifier, MAX_ID_LEAD_MS, MemberId, MemberReport, Network,
+    Checkpoint, Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis,
+    Height, KeptSegment, LogHeader, LogRecord, LogVerifier, MAX_ID_LEAD_MS, MemberId, MemberReport,
+    Network,
 };
 
 use crate::entry::GenerationEntry;
 use crate::proposal::{create_successor, get_default_configuration, is_replaced_key};
-use crate::segments::{matches_segments, read_segments};
+use crate::segments::{matches_segments, may_have_unlisted_recovery, read_segments};
 use crate::voted_height::find_voted_height;
 use crate::{RecoveryError, Report, enter_generation};
 
@@ -55,6 +56,7 @@ pub struct StoppedValidator<'a> {
     member: MemberId,
     storage: Opened,
     end: Option<GenerationEnd>,
+    has_unlisted_recovery: bool,
 }
 
 impl<'a> StoppedValidator<'a> {
@@ -93,7 +95,30 @@ impl<'a> StoppedValidator<'a> {
             member,
             end: GenerationEnd::find_latest(&storage.restored.log),
             storage,
+            has_unlisted_recovery: false,
         })
+    }
+
+    /// Makes the report exclude the blocks that an unlisted recovery has abandoned, even if no stored
+    /// block shows that a release before 0.4.0 has run.
+    pub fn exclude_unlisted_recoveries(&mut self) {
+        self.has_unlisted_recovery = true;
+    }
+
+    /// Returns the segments that this member reports for the log up to `last_block`.
+    fn read_own_segments(
+        &self,
+        last_block: &Checkpoint,
+    ) -> Result<Vec<KeptSegment>, RecoveryError> {
+        let (network, reader) = (&self.network, &self.storage.reader);
+        let splits_at_outages =
+            self.has_unlisted_recovery || may_have_unlisted_recovery(network, reader)?;
+        Ok(read_segments(
+            network,
+            reader,
+            last_block,
+            splits_at_outages,
+        )?)
     }
 
     /// Durably ends the member's consensus votes in this generation, and returns its report. A
@@ -139,7 +164,7 @@ impl<'a> StoppedValidator<'a> {
             last_block: restored.checkpoint.clone(),
             handover: handovers.rfind(|it| it.certified.header.height <= durable_height),
             segments: (restored.checkpoint.as_ref())
-                .map_or(Vec::new(), |it| read_segments(&self.network, reader, it)),
+                .map_or(Ok(Vec::new()), |it| self.read_own_segments(it))?,
         })
     }
 
@@ -202,9 +227,11 @@ impl<'a> StoppedValidator<'a> {
             self.check_history(&kept.certified.header, consent)?;
         }
         let segments = &generation.kept_segments;
-        if *segments != read_segments(&self.network, reader, kept)
+        // Splits at this member's own outages exclude no kept block, so they need no consent.
+        if *segments != self.read_own_segments(kept)?
+            && *segments != read_segments(&self.network, reader, kept, true)?
             && !(consent.allows_other_segments
-                && matches_segments(&self.network, reader, kept, segments))
+                && matches_segments(&self.network, reader, kept, segments)?)
         {
             return Err(RecoveryError::WrongSegments);
         }

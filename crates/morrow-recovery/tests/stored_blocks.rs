@@ -5,7 +5,7 @@
 mod chain;
 
 use morrow_crypto::{Bls, Digest, deal_keys};
-use morrow_recovery::*;
+use morrow_recovery::{Report, *};
 use morrow_storage::{Disk, MemoryDisk, Opened, Options, open_verified};
 use morrow_types::*;
 use rustix::io::Errno;
@@ -380,4 +380,104 @@ fn archive_waives_only_the_retained_blocks_that_it_has() {
         };
         assert_eq!(missing, expected, "{first_height}");
     }
+}
+
+/// Returns 80 blocks with an outage after [`KEPT_HEIGHT`], and a block that it has abandoned.
+fn create_recovered_chain(is_listed: bool, enforces_deadlines: bool) -> (Chain, LogHeader) {
+    let [mut abandoned, mut chain] = [(); 2].map(|()| create_chain(0));
+    for chain in [&mut abandoned, &mut chain] {
+        if enforces_deadlines {
+            chain.enforce_deadlines();
+        }
+        chain.add_blocks(KEPT_HEIGHT as usize, 2, INTERVAL_MS);
+    }
+    abandoned.add_blocks(2, 1, INTERVAL_MS);
+    if is_listed {
+        chain.add_recovery();
+    }
+    chain.now_ms += 5 * INTERVAL_MS;
+    chain.add_blocks(80 - KEPT_HEIGHT as usize, 2, INTERVAL_MS);
+    (chain, abandoned.blocks.last().unwrap().certified.header)
+}
+
+/// Returns a disk that has stored the blocks of `chain` from `first_height` on, and pruned most of them.
+fn create_pruned_disk(chain: &Chain, first_height: u64) -> MemoryDisk {
+    let (disk, genesis) = (MemoryDisk::new(), deal_genesis().0);
+    let options = Options {
+        retention_ms: Some(1),
+        ..create_small_options()
+    };
+    let mut opened = start_validator(&disk, &genesis, options);
+    write_blocks(&mut opened, chain, first_height..=80);
+    assert!(opened.reader.get_first_stored_height() > Height(KEPT_HEIGHT + 1));
+    disk
+}
+
+fn create_report(disk: &MemoryDisk, member: u16, is_recovery_declared: bool) -> Report {
+    let genesis = deal_genesis().0;
+    let verifier = genesis.create_verifier().unwrap();
+    let mut validator = StoppedValidator::open(disk.clone(), &genesis, &verifier, MEMBER).unwrap();
+    if is_recovery_declared {
+        validator.exclude_unlisted_recoveries();
+    }
+    let mut report = (validator.prepare(Digest([1; 32]), RECOVERY_MS, Height(0))).unwrap();
+    report.summary.member = MemberId(member);
+    report
+}
+
+fn propose_from_reports(
+    reports: &[Report],
+    allows_unbounded_segments: bool,
+) -> Result<Generation, RecoveryError> {
+    let genesis = deal_genesis().0;
+    let options = ProposalOptions {
+        allows_unbounded_segments,
+        ..ProposalOptions::default()
+    };
+    let verifier = genesis.create_verifier().unwrap();
+    propose_generation(&genesis, &verifier, reports, &options, RECOVERY_MS)
+}
+
+#[track_caller]
+fn assert_excludes_only(generation: Generation, chain: &Chain, abandoned: &LogHeader) {
+    let table = sign_generation(generation).to_trust_table().unwrap();
+    assert!(table.excludes_header(abandoned));
+    assert!((chain.blocks.iter()).all(|it| !table.excludes_header(&it.certified.header)));
+}
+
+#[test]
+fn generation_excludes_the_blocks_that_a_pruned_recovery_has_abandoned() {
+    let (chain, abandoned) = create_recovered_chain(true, true);
+    let generation = propose_from_disk(&create_pruned_disk(&chain, 1), RECOVERY_MS);
+    assert_excludes_only(generation, &chain, &abandoned);
+}
+
+#[test]
+fn recovery_without_a_bound_needs_consent_unless_one_report_has_it() {
+    let (chain, abandoned) = create_recovered_chain(true, true);
+    let wiped_disk = create_pruned_disk(&chain, 20);
+    let mut reports = [0, 1, 2].map(|id| create_report(&wiped_disk, id, false));
+    assert!(matches!(
+        propose_from_reports(&reports, false),
+        Err(RecoveryError::UnboundedSegment(height)) if height == Height(KEPT_HEIGHT + 1)
+    ));
+    propose_from_reports(&reports, true).unwrap();
+    reports[0] = create_report(&create_pruned_disk(&chain, 1), 0, false);
+    let generation = propose_from_reports(&reports, false).unwrap();
+    assert_excludes_only(generation, &chain, &abandoned);
+}
+
+#[test]
+fn generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned() {
+    let (chain, abandoned) = create_recovered_chain(false, false);
+    let generation = propose_from_disk(&create_disk_with_blocks(&chain), RECOVERY_MS);
+    assert_excludes_only(generation, &chain, &abandoned);
+
+    // No stored block shows the earlier release.
+    let (chain, abandoned) = create_recovered_chain(false, true);
+    let disk = create_pruned_disk(&chain, 1);
+    assert_eq!(propose_from_disk(&disk, RECOVERY_MS).kept_segments, []);
+    let reports = [0, 1, 2, 3].map(|id| create_report(&disk, id, id < 2));
+    let generation = propose_from_reports(&reports, false).unwrap();
+    assert_excludes_only(generation, &chain, &abandoned);
 }

@@ -99,7 +99,7 @@ impl BlockReader {
     }
 
     /// Returns 0 for each of `heights` whose timestamp is unknown.
-    pub(crate) fn read_timestamps_ms(&self, heights: Range<u64>) -> Result<Vec<u64>> {
+    pub fn read_timestamps_ms(&self, heights: Range<u64>) -> Result<Vec<u64>> {
         let mut timestamps_ms = read_copied_timestamps(&self.store.directory, heights.clone())?;
         for (height, timestamp_ms) in heights.clone().zip(&mut timestamps_ms) {
             if self.store.precedes_generation(height, *timestamp_ms) {

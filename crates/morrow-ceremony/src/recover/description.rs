@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use morrow_recovery::RecoveryError;
-use morrow_types::{EpochMember, Generation, MemberReport};
+use morrow_types::{EpochMember, Generation, KeptSegment, MemberReport};
 
 /// The end of the year 9999, after which RFC 3339 has no notation.
 const MAX_TIME_MS: u64 = 253_402_300_799_999;
@@ -62,6 +62,17 @@ pub(super) fn describe_generation(
     lines.extend(
         (generation.sender_indexes.iter()).map(|it| format!("INSTALLS the sender index: {it}")),
     );
+    for KeptSegment { first, .. } in generation.kept_segments.iter().skip(1) {
+        if first.timestamp_ms == 0 {
+            lines.push(format!(
+                "ACCEPTS the receipts that an earlier recovery has abandoned from height {}",
+                first.height
+            ));
+        }
+    }
+    if let count @ 1.. = generation.kept_segments.len() {
+        lines.push(format!("Kept segments: {count}"));
+    }
     lines.push(format!("Id: {}", generation.compute_id()));
     lines.join("\n")
 }
@@ -84,6 +95,9 @@ pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
         }
         Some(RecoveryError::MissingHistory(_)) => {
             "run the validator beside its peers, stop it, and repeat this command. If no member or archive has those blocks, pass --allow-missing-blocks".into()
+        }
+        Some(RecoveryError::UnboundedSegment(_)) => {
+            "let a member that has it report the kept height, or fill a disk with the blocks around it from an observer or an archive, and prepare again. To accept those receipts, pass --allow-unbounded-segments".into()
         }
         Some(RecoveryError::WrongSegments) => {
             "they decide which old receipts verify. If members have pruned different blocks, compare them with those in the report of a member that you trust, and pass --allow-other-segments".into()

@@ -29,6 +29,8 @@ pub struct PrepareOptions {
     pub abandoned_height: Option<Height>,
     /// Gives up the archived blocks that cannot be restored, which end at this height.
     pub abandoned_archive_height: Option<Height>,
+    /// See [`StoppedValidator::exclude_unlisted_recoveries`].
+    pub excludes_unlisted_recoveries: bool,
 }
 
 /// What an admin approves beyond the default rules. See [`Consent`].
@@ -108,6 +110,9 @@ impl RecoveringMember {
         let previous = channel.find_report(self.id, genesis.to_network().generation);
         if previous.is_none() {
             validator.renew_prepared_time(now_ms)?;
+        }
+        if options.excludes_unlisted_recoveries {
+            validator.exclude_unlisted_recoveries();
         }
         let report = validator.prepare(nonce, now_ms, options.catch_up_height)?;
         drop(validator);

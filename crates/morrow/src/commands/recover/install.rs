@@ -53,6 +53,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "A restored member record can admit a revoked certificate. Once the validators run, repeat `morrow member publish` with every field",
         )?;
     }
+    print_line(
+        "Stop every gateway, observer and ledger of a release before 0.5.0, because it goes on returning withdrawn receipts",
+    )?;
     print_line("The generation is installed")
 }
 

@@ -29,6 +29,10 @@ pub struct Arguments {
     /// Give up the archive's blocks that cannot be restored, which end at HEIGHT and may have receipts
     #[arg(long, value_name = "HEIGHT")]
     abandon_archived_up_to: Option<u64>,
+    /// Void the receipts that a recovery before release 0.4.0 has abandoned [default: only if a block of
+    /// such a release is stored]
+    #[arg(long)]
+    exclude_unlisted_recoveries: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -38,6 +42,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             catch_up_height: Height(arguments.catch_up_to.unwrap_or(0)),
             abandoned_height: arguments.abandon_up_to.map(Height),
             abandoned_archive_height: arguments.abandon_archived_up_to.map(Height),
+            excludes_unlisted_recoveries: arguments.exclude_unlisted_recoveries,
         },
     )?;
     print_line(format_args!(

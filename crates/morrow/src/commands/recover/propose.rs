@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Give every member the sender index from `export-index`. Repeat it for each holder
     #[arg(long, value_name = "DIGEST")]
     sender_index: Vec<Digest>,
+    /// Propose although the receipts that a recovery of release 0.4.x has abandoned stay valid
+    #[arg(long)]
+    allow_unbounded_segments: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -41,6 +44,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         kept_height: arguments.kept_height.map(Height),
         configuration: configuration.transpose()?,
         sender_indexes: arguments.sender_index,
+        allows_unbounded_segments: arguments.allow_unbounded_segments,
     };
     let channel = RecoveryChannel::new(&arguments.channel);
     let generation = channel.propose_generation(&genesis, &verifier, &options)?;

@@ -37,9 +37,21 @@ pub struct Arguments {
     /// The network directory, from `init` or `dkg rehearse`
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
+    /// As for `prepare`
+    #[arg(long)]
+    exclude_unlisted_recoveries: bool,
+    /// As for `propose`
+    #[arg(long)]
+    allow_unbounded_segments: bool,
 }
 
-pub fn run(Arguments { directory }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let directory = arguments.directory;
+    let create_options = |catch_up_height| PrepareOptions {
+        catch_up_height,
+        excludes_unlisted_recoveries: arguments.exclude_unlisted_recoveries,
+        ..PrepareOptions::default()
+    };
     let genesis_path = directory.join(GENESIS_FILE_NAME);
     let (genesis, verifier) = Genesis::load(&genesis_path)?;
     let channel_path = directory.join(format!("generations/{}", genesis.generations.len() + 1));
@@ -50,18 +62,18 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
     }
     let channel = RecoveryChannel::new(&channel_path);
 
-    let mut reports = prepare_members(&members, &channel, Height(0))?;
+    let mut reports = prepare_members(&members, &channel, create_options(Height(0)))?;
     let height = reports
         .iter()
         .map(|it| it.voted_height)
         .max()
         .unwrap_or_default();
     if reports.iter().any(|it| it.durable_height < height) {
-        prepare_members(&members, &channel, height)?;
+        prepare_members(&members, &channel, create_options(height))?;
         let ids = Vec::from_iter(members.drain(..).map(|member| member.get_id()));
         run_on_main_thread(catch_up(&directory, &genesis.to_network(), &ids, height))?;
         members = open_members(&directory)?;
-        reports = prepare_members(&members, &channel, Height(0))?;
+        reports = prepare_members(&members, &channel, create_options(Height(0)))?;
     }
 
     // Finalized blocks stay uncertified if no quorum has the shares of their epoch.
@@ -70,6 +82,7 @@ pub fn run(Arguments { directory }: Arguments) -> Result<()> {
         kept_height: durable_height.filter(|durable| *durable < height),
         configuration: None,
         sender_indexes: export_scarce_indexes(&members, &channel)?,
+        allows_unbounded_segments: arguments.allow_unbounded_segments,
     };
     let mut generation = channel.propose_generation(&genesis, &verifier, &options);
     if !(generation.as_ref()).is_ok_and(|it| has_quorum_of_shares(&members, &it.configuration)) {
@@ -118,13 +131,10 @@ fn open_members(directory: &Path) -> Result<Vec<RecoveringMember>> {
 fn prepare_members(
     members: &[RecoveringMember],
     channel: &RecoveryChannel,
-    catch_up_height: Height,
+    options: PrepareOptions,
 ) -> Result<Vec<MemberReport>> {
     let prepare = |member: &RecoveringMember| {
-        let mut options = PrepareOptions {
-            catch_up_height,
-            ..PrepareOptions::default()
-        };
+        let mut options = options;
         member.prepare(channel, options).or_else(|error| {
             // The member has missed the previous generation, and its start would do the same.
             let Some(RecoveryError::UnacceptedGeneration { voted_height, .. }) =

@@ -1,0 +1,15 @@
+# No generation voided the receipts that a recovery of release 0.3.0 had abandoned
+
+A model that tested upgrades found it. After a restore of all validators under 0.3.0, a generation had no `kept_segments`, and `morrow verify` accepted the receipt of a payment that the log lacked.
+
+**Cause.** Blocks list recoveries only from release 0.4.0 on, and the segments came from that list.
+
+**Fix.** A recovery leaves a gap in block time, in which its abandoned blocks lie, and a split of the log at any height excludes no kept block. So the segments are also split at the 64 longest gaps. That is automatic if the lowest stored block precedes 0.4.0, which its clock state shows. Otherwise `prepare --exclude-unlisted-recoveries` requests it, also in a later generation.
+
+**Options.** Admins could name the heights, but few would know them exactly, and a wrong one would exclude nothing. Splitting every log was rejected: genesis does not show its release, and members that have lost their timestamps would need `--allow-other-segments` in every recovery. The check for protocol 6 cannot refuse such a log, because each joint restart leaves the same gap.
+
+**Cost.** Up to 64 further segments in the genesis file, and a read of all timestamps in `prepare` and `approve`. Approvers of release 0.5.0 refuse such a proposal.
+
+**Open.** Nothing tells the admins that they need a generation. A gap whose timestamps a release before 0.4.0 has pruned stays undetected, and so does one across which block time did not jump.
+
+**Test.** `generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned`.
