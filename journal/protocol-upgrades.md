@@ -77,6 +77,6 @@ handover in the old protocol until it stops. The test now kills that member befo
 
 ## What remains
 
-- A check's result can be a minute old at the handover. If a recovery from lost state falls into that minute, a binary that would refuse the log is executed anyway.
+- Up to release 0.5.0, a check's result can be [a minute old at the handover](bugs/upgrade-runs-unchecked-binary.md).
 - A member that misses an upgrade and is then removed gets a departure notice in a format that it may not know. It reports that its share may be retired, and its operator erases it.
 - SIGHUP in the first milliseconds of the new binary ends the process, as at any start. The unit restarts it.

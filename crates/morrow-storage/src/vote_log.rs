@@ -8,7 +8,7 @@ use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use morrow_crypto::Digest;
-use morrow_types::{LogRecord, View, encode};
+use morrow_types::{LogRecord, Network, View, encode};
 
 use crate::Disk;
 use crate::directory::{Directory, File};
@@ -59,6 +59,20 @@ impl VoteLog {
     /// Durably records that the log on `disk` may lack votes. It reads no file and needs no key.
     pub fn mark_lost(disk: impl Disk + 'static) -> Result<()> {
         Self::write_lost_marker(&Directory::new(disk, Digest::ZERO, None))
+    }
+
+    /// Returns the records that a start would restore. It writes nothing, so the validator may be running.
+    pub fn read_records(disk: impl Disk + 'static, network: &Network) -> Result<Vec<LogRecord>> {
+        read_vote_log(&Directory::new(disk, network.id, None))
+    }
+
+    /// Returns the format version in which the directory was last opened, unless the log is missing.
+    pub fn read_format_version(
+        disk: impl Disk + 'static,
+        network: &Network,
+    ) -> Result<Option<u32>> {
+        let directory = Directory::new(disk, network.id, None);
+        (directory.open_file(VOTE_LOG_NAME)?).map_or(Ok(None), |it| directory.read_version(&it))
     }
 
     pub(crate) fn write_lost_marker(directory: &Directory) -> Result<()> {

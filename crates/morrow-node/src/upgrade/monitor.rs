@@ -276,8 +276,11 @@ impl ReleaseMonitor {
     /// Returns whether they have changed.
     fn update_required_versions(&mut self) -> bool {
         let required = RequiredVersions::from_snapshot(&self.snapshot.get());
-        // A later binary may refuse to take over because of any pending change.
-        if (required.pending.keys()).any(|digest| !self.required.pending.contains_key(digest)) {
+        // A later binary may refuse to take over because of any pending change, or of the log up to
+        // the handover. Once it has run, the earlier binary cannot return.
+        if required.current != self.required.current
+            || (required.pending.keys()).any(|digest| !self.required.pending.contains_key(digest))
+        {
             self.candidates.retain(|_, it| it.is_access_denied());
         }
         std::mem::replace(&mut self.required, required) != self.required

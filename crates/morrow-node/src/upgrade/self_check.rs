@@ -1,30 +1,47 @@
 //! Decides whether this binary could take over from the earlier one that is running.
 
-use anyhow::{Context, Result, ensure};
-use morrow_storage::{FileDisk, open_reader, read_epochs};
-use morrow_types::{ClockState, EpochRecord};
+use anyhow::{Context, Result, bail, ensure};
+use morrow_keys::list_card_files;
+use morrow_storage::{FileDisk, VoteLog, open_reader, read_epochs};
+use morrow_types::{ClockState, Configuration, EpochRecord, LogRecord, View};
 
 use super::release::check_own_version;
 use crate::Setup;
 use crate::check::check_voting_setup;
+
+/// A recovery of release 0.4.x skips at least this many views.
+const RECOVERY_VIEW_GAP: u64 = 1 << 30;
+/// No later protocol resumes from lost votes without a generation.
+const LAST_RECOVERING_PROTOCOL: u32 = 5;
 
 /// Fails unless this binary speaks `protocol_version`, and can use the member's configuration, keys
 /// and data. It takes no lock and converts no file, because the earlier binary still needs them.
 pub fn check_takeover(setup: &Setup, protocol_version: u32) -> Result<()> {
     check_own_version(protocol_version)?;
     check_voting_setup(setup)?;
-    let directory = &setup.config.data_directory;
+    let (directory, network) = (&setup.config.data_directory, &setup.network);
     let check_data = || {
-        check_pending_changes(setup, FileDisk::open_read_only(directory)?)?;
-        check_last_block(setup, FileDisk::open_read_only(directory)?)
+        let open_disk = || FileDisk::open_read_only(directory);
+        // In this order, a recovery that has left the vote log is in the last block.
+        let votes = VoteLog::read_records(open_disk()?, network)?;
+        let records = read_epochs(open_disk()?, network)?;
+        let handovers = EpochRecord::list_handovers(&records);
+        let current =
+            (handovers.last()).map_or(setup.keyring.get_genesis(), |it| &it.configuration);
+        check_pending_changes(&records, current)?;
+        let last_view = check_last_block(setup, open_disk()?)?;
+        check_resharing_cards(setup, current)?;
+        // After the handover, only peers of the new protocol can confirm the votes.
+        let is_before_handover = current.change.protocol_version <= LAST_RECOVERING_PROTOCOL;
+        if is_before_handover && protocol_version == LAST_RECOVERING_PROTOCOL + 1 {
+            check_vote_log(&votes, last_view)?;
+        }
+        anyhow::Ok(())
     };
     check_data().with_context(|| format!("cannot take over {}", directory.display()))
 }
 
-fn check_pending_changes(setup: &Setup, disk: FileDisk) -> Result<()> {
-    let records = read_epochs(disk, &setup.network)?;
-    let handovers = EpochRecord::list_handovers(&records);
-    let current = (handovers.last()).map_or(setup.keyring.get_genesis(), |it| &it.configuration);
+fn check_pending_changes(records: &[EpochRecord], current: &Configuration) -> Result<()> {
     let digest = current.compute_digest();
     let is_pending_resharing = |record: &EpochRecord| {
         matches!(record, EpochRecord::Package(package)
@@ -40,14 +57,81 @@ fn check_pending_changes(setup: &Setup, disk: FileDisk) -> Result<()> {
 }
 
 /// No validator of this release votes on such a log, so an unattended switch would halt the network.
-fn check_last_block(setup: &Setup, disk: FileDisk) -> Result<()> {
+/// Returns the block's view.
+fn check_last_block(setup: &Setup, disk: FileDisk) -> Result<View> {
     let network = &setup.network;
     let reader = open_reader(disk, network)?;
-    let lists_recovery = (reader.read_chunk(reader.get_height(), 0)?)
+    let chunk = reader.read_chunk(reader.get_height(), 0)?;
+    let lists_recovery = (chunk.as_ref())
         .is_some_and(|chunk| ClockState::decode(network, &chunk.lane_indexes).lists_recovery());
     ensure!(
         !lists_recovery || network.generation != network.id,
         "the log lists a recovery from lost state, and so needs a generation. Upgrade by a joint restart instead, with `morrow recover`"
     );
+    Ok(chunk.map_or(View(0), |it| it.certified.header.view))
+}
+
+/// The earlier release keeps a result for a minute, and a due handover directly follows a recovery.
+/// So the check fails from the loss of the votes until a block shows whether they needed one.
+fn check_vote_log(votes: &[LogRecord], last_view: View) -> Result<()> {
+    let is_intact = |it: &LogRecord| matches!(it, LogRecord::VoteFloor(Some(_)));
+    ensure!(
+        votes.iter().any(is_intact),
+        "the vote log is lost or copied, so the log may need a recovery. The check passes once this validator votes again"
+    );
+    let is_recovery_view = |view: View| {
+        view.get_epoch() == last_view.get_epoch() && view >= last_view.plus(RECOVERY_VIEW_GAP)
+    };
+    ensure!(
+        !(votes.iter().filter_map(LogRecord::get_view)).any(is_recovery_view),
+        "a recovery from lost state has started, and no block lists it yet"
+    );
     Ok(())
+}
+
+/// Only the earlier release can compute a share from a resharing, and it runs no more after the switch.
+/// A member that has been absent cannot know yet whether its card was used.
+fn check_resharing_cards(setup: &Setup, current: &Configuration) -> Result<()> {
+    let (keyring, change) = (&setup.keyring, &current.change);
+    let share_epoch = (keyring.get_latest_configuration()).map_or(0, |it| it.change.epoch);
+    let lacks_share = change.key.is_none()
+        && change.find_member(keyring.member).is_some()
+        && keyring.find_signer(current).is_none();
+    for card in list_card_files(&setup.config.to_key_directory())? {
+        let epoch = card.get_epoch();
+        if card.get_encryption_key().is_none()
+            && epoch > share_epoch
+            && (epoch > change.epoch || lacks_share)
+        {
+            bail!(
+                "{} is the card of a resharing for epoch {epoch}, which only the earlier release can finish. Run its `reconfigure step` and `finish`, or delete the card if that change was given up",
+                card.get_path().display()
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn vote_log_is_refused_from_its_loss_until_a_block_follows_the_recovery() {
+    let (last_view, recovery_view) = (View(40), View(2 * RECOVERY_VIEW_GAP + 17));
+    let floor = LogRecord::VoteFloor(Some(View(3)));
+    let create_vote = |view| LogRecord::Vote(morrow_types::Subject::Nullify { view });
+    for (votes, last_view, is_accepted) in [
+        (vec![floor.clone(), create_vote(View(42))], last_view, true),
+        (vec![], last_view, false),
+        (vec![LogRecord::VoteFloor(None)], last_view, false),
+        (
+            vec![create_vote(recovery_view), floor.clone()],
+            last_view,
+            false,
+        ),
+        (vec![create_vote(recovery_view), floor], recovery_view, true),
+    ] {
+        assert_eq!(
+            check_vote_log(&votes, last_view).is_ok(),
+            is_accepted,
+            "{votes:?}"
+        );
+    }
 }

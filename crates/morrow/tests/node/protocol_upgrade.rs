@@ -492,3 +492,54 @@ fn check_judges_the_files_of_earlier_releases_and_changes_none() {
         assert_eq!(hash_files(), expected_hashes);
     }
 }
+
+#[test]
+fn check_refuses_lost_votes_and_an_unfinished_resharing() {
+    let line = format!("validator --config validator-1/config.toml --check-protocol {CURRENT}");
+    for (script, cause) in [
+        ("rm data/votes.log", "the vote log is lost"),
+        (
+            "mkdir cards; touch cards/card-1-7a6bf874cbd70648.key",
+            "only the earlier release can finish",
+        ),
+    ] {
+        let network = extract_fixture("network-v1");
+        network.run_script(&format!("cd validator-1; {script}"));
+        assert_failure(&network.run_client(&line), 1, cause);
+    }
+}
+
+#[test]
+fn check_is_repeated_at_the_handover() {
+    let mut network = TestNetwork::initialize_with_next_release();
+    let trigger_path = network.get_path(0, "refusal");
+    let refusal = format!("\n! cat '{}' || exit 1\n", trigger_path.display());
+    let script = create_release_script(NEXT).replacen('\n', &refusal, 1);
+    network.install_release(0, NEXT, script);
+    network.start_validators(0..4);
+    wait_until("the check has passed", || {
+        let report = &network.read_status_report(0)["releases"][0];
+        report.is_object() && report["problem"].is_null()
+    });
+    // The validator learns of the change only with its handover, and no checked file changes.
+    network.signal_validator(0, Signal::STOP);
+    network.upgrade_members(NEXT, 1..4);
+    fs::write(&trigger_path, "the log is unusable").unwrap();
+    network.signal_validator(0, Signal::CONT);
+    network.wait_for_release_problem(0, "failed-check", "the log is unusable");
+    fs::remove_file(trigger_path).unwrap();
+    network.wait_until_voting_under(NEXT, 0..1);
+}
+
+#[test]
+fn fill_converts_the_directory_of_an_earlier_release_only_on_request() {
+    let network = extract_fixture("network-v1");
+    let hash_files = || network.run_script("cksum validator-1/data/*");
+    let expected_hashes = hash_files();
+    let line =
+        "observe --directory . --data-directory validator-1/data --fill-validator 1 --to-height 1";
+    assert_failure(&network.run_client(line), 1, "has format version 1");
+    assert_eq!(hash_files(), expected_hashes);
+    network.read_output(&format!("{line} --convert-directory"));
+    assert_ne!(hash_files(), expected_hashes);
+}

@@ -1,6 +1,7 @@
 //! `morrow observe`.
 
 mod access;
+mod conversion;
 mod history;
 
 use std::path::PathBuf;
@@ -42,6 +43,9 @@ pub struct Arguments {
     /// With --to-height: the data directory belongs to this stopped validator
     #[arg(long, value_name = "INDEX", requires = "to_height")]
     fill_validator: Option<u16>,
+    /// With --fill-validator: convert the directory of an earlier release, which then cannot open it
+    #[arg(long, requires = "fill_validator")]
+    convert_directory: bool,
     /// Stop when standard input is closed, which happens when the parent process dies
     #[arg(long, hide = true)]
     stop_on_closed_input: bool,
@@ -68,6 +72,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let reload_signal = ReloadSignal::install_handler()?;
         let open = async {
             let sources = arguments.connection.discover_connectors().await?;
+            if arguments.fill_validator.is_some() && !arguments.convert_directory {
+                conversion::check_release(&arguments.data_directory, &network, &sources).await?;
+            }
             Ok((
                 sources,
                 Replica::open(&arguments.data_directory, &genesis, &options)?,

@@ -1,0 +1,11 @@
+# A validator switched to the next binary on an outdated check
+
+A model that read the upgrade's code found it. A result counted for a minute, or for an hour at a member that learned of the change only with its handover. A binary that would refuse the log ran anyway, and the earlier one cannot return after that.
+
+**Fix.** The monitor discards every result when the epoch's protocol version changes, so the switch waits for a check of the log up to the handover.
+
+**Cost.** The pause of an upgrade grows by one check, which unseals the keys.
+
+**Open.** Releases 0.4.1 and 0.5.0 keep their monitors; see [the pending upgrade](pending-upgrade-halts-recovered-log.md) for what the check does about that. SIGHUP between `exec` and the new binary's handler still ends the process, which the unit restarts. Only an ignored signal survives `exec`, and setting that needs unsafe code.
+
+**Test.** `check_is_repeated_at_the_handover`.
