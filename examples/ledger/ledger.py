@@ -11,6 +11,7 @@ import logging
 import signal
 import sqlite3
 import sys
+import time
 import zlib
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
@@ -21,10 +22,14 @@ from morrow_client import Block, Client, MorrowError, Network
 # In minor units. It decides which transfers apply, so every ledger of a network needs the same.
 DEBIT_LIMIT = 100_000_000_000
 LOCK_TIMEOUT_S = 60
-# After a withdrawal. The next block is then the first of its generation, so only one verifies.
+RETRY_DELAY_S = 1
+# After a withdrawal. The genesis file then lets only one block of the next height verify.
 UNKNOWN_DIGEST = b""
 RESTORE_HINT = (
     "delete the database with its -wal and -shm files, and then restore a backup or replay the log"
+)
+ABANDONED_HINT = (
+    f"; a recovery before release 0.5.0 may have abandoned applied blocks; {RESTORE_HINT}"
 )
 
 # Amounts are decimal text, because they have 64 unsigned bits and SQLite integers are signed.
@@ -52,6 +57,11 @@ CREATE TABLE IF NOT EXISTS entries (
     is_applied INTEGER NOT NULL
 ) STRICT;
 CREATE TABLE IF NOT EXISTS withdrawn_entries AS SELECT x'' AS withdrawn_by, * FROM entries LIMIT 0;
+CREATE INDEX IF NOT EXISTS withdrawn_ids ON withdrawn_entries (transfer_id, sender);
+CREATE TABLE IF NOT EXISTS blocks (
+    height INTEGER PRIMARY KEY,
+    timestamp_ms INTEGER NOT NULL
+) STRICT;
 CREATE TABLE IF NOT EXISTS trust (
     id INTEGER PRIMARY KEY CHECK (id = 0),
     state TEXT NOT NULL
@@ -103,9 +113,9 @@ class Ledger:
         add_table_summaries(database)
         with open_transaction(database, "DEFERRED"):
             check_tables(database)
-            first_withdrawn_height = self._restore_trust()
+            first_withdrawn_height = self._find_withdrawn_height()
         if first_withdrawn_height is not None:
-            self._withdraw_blocks()
+            self._enter_generation()
 
     def get_height(self) -> int:
         return int(self._database.execute("SELECT height FROM checkpoint").fetchone()[0])
@@ -115,14 +125,17 @@ class Ledger:
         with open_transaction(database, "IMMEDIATE"):
             query = "SELECT height, digest, entry_count, checksum FROM checkpoint"
             height, digest, entry_count, checksum = database.execute(query).fetchone()
+            # This fails if another process has entered a later generation.
+            if self._restore_trust() is not None:
+                raise LedgerError("the database has returned to an earlier generation; start again")
             if header.height <= height:
                 # Another process on this database has applied it.
                 return
-            # This fails if another process has entered a later generation.
-            self._restore_trust()
             self._store_trust()
             if digest not in (header.previous, UNKNOWN_DIGEST):
-                raise LedgerError(f"block {header.height} does not follow stored block {height}")
+                message = f"block {header.height} does not follow stored block {height}"
+                is_doubtful = self.may_be_abandoned(height)
+                raise LedgerError(f"{message}{ABANDONED_HINT if is_doubtful else ''}")
             if header.first_sequence != entry_count + 1:
                 raise LedgerError(
                     f"entries are missing before block {header.height}; {RESTORE_HINT}"
@@ -133,24 +146,55 @@ class Ledger:
                 "UPDATE checkpoint SET height = ?, digest = ?, entry_count = ?, checksum = ?",
                 (header.height, header.compute_digest(), entry_count, str(checksum)),
             )
+            query = "REPLACE INTO blocks VALUES (?, ?)"
+            database.execute(query, [header.height, header.timestamp_ms])
+
+    def may_be_abandoned(self, height: int) -> bool:
+        """Returns whether `kept_segments` apply to the block at `height`, and cannot decide it."""
+        rows = [it for it in self._trust.rows if it.kept_segments and 0 < height < it.first_height]
+        return any(
+            self._get_time_ms(height) is None
+            or any(it.first.timestamp_ms == 0 for it in row.kept_segments[1:])
+            for row in rows
+        )
+
+    def _get_time_ms(self, height: int) -> int | None:
+        """Returns `None` for a block that version 0.5.0 or earlier has applied."""
+        query = "SELECT timestamp_ms FROM blocks WHERE height = ?"
+        row = self._database.execute(query, [height]).fetchone()
+        return row and int(row[0])
 
     def _restore_trust(self) -> int | None:
-        """Returns the first applied height that the genesis file withdraws, if any."""
+        """Returns the first height of the genesis file's generation, unless the database has it."""
         row = self._database.execute("SELECT state FROM trust").fetchone()
-        height = self._trust.restore_state(row and row[0])
-        return height if height is not None and height <= self.get_height() else None
+        return self._trust.restore_state(row and row[0])
+
+    def _find_withdrawn_height(self) -> int | None:
+        """Returns the first height that the genesis file withdraws. It may not be applied yet."""
+        first_height, last_height = self._restore_trust(), self.get_height()
+        height = last_height if first_height is None else min(last_height, first_height - 1)
+        # A recovery before release 0.5.0 can have abandoned blocks below the generation.
+        while (time_ms := self._get_time_ms(height)) and self._trust.is_block_abandoned(
+            height, time_ms
+        ):
+            first_height, height = height, height - 1
+        # No digest would remain to show whether the next block follows this one.
+        if height < last_height and self.may_be_abandoned(height):
+            raise LedgerError(f"block {height + 1} is withdrawn{ABANDONED_HINT}")
+        return first_height
 
     def _store_trust(self) -> None:
         self._database.execute("REPLACE INTO trust VALUES (0, ?)", [self._trust.export_state()])
 
-    def _withdraw_blocks(self) -> None:
+    def _enter_generation(self) -> None:
         """Reverses the entries of the withdrawn blocks, and moves them to `withdrawn_entries`."""
         database = self._database
         with open_transaction(database, "IMMEDIATE"):
-            if (height := self._restore_trust()) is None:
+            height = self._find_withdrawn_height()
+            # From here on, a process with an earlier genesis file fails.
+            self._store_trust()
+            if height is None or height > self.get_height():
                 return
-            if self._trust.get_row(height).kept_segments:
-                raise LedgerError(f"earlier blocks may be abandoned too; {RESTORE_HINT}")
             query = "SELECT entry_count, checksum FROM checkpoint"
             entry_count, checksum = map(int, database.execute(query).fetchone())
             query = "SELECT sender, receiver, currency, amount FROM entries WHERE height >= ?"
@@ -176,7 +220,7 @@ class Ledger:
                 "UPDATE checkpoint SET height = ?, digest = ?, entry_count = ?, checksum = ?",
                 (height - 1, UNKNOWN_DIGEST, entry_count - count, str(checksum)),
             )
-            self._store_trust()
+            database.execute("DELETE FROM blocks WHERE height >= ?", [height])
         message = "reversed %d withdrawn entries above height %d; `ledger.py withdrawn` lists them"
         logging.warning(message, count, height - 1)
 
@@ -194,6 +238,10 @@ class Ledger:
             values = (str(fields.id), sender, receiver, str(fields.amount), currency, is_applied)
             rows.append((sequence, block.header.height, *values))
         self._database.executemany("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?)", rows)
+        if self._database.execute("SELECT 1 FROM withdrawn_entries LIMIT 1").fetchall():
+            # A transfer that is in the log again must not be paid again.
+            query = "DELETE FROM withdrawn_entries WHERE transfer_id = ? AND sender = ?"
+            self._database.executemany(query, (row[2:4] for row in rows))
         balances.write_rows()
         return checksum
 
@@ -256,6 +304,13 @@ def follow_log(path: Path, directory: Path, preferred: int | None, to_height: in
     ):
         ledger = Ledger(database, client.network)
         from_height = ledger.get_height() + 1
+        if to_height is not None and to_height < from_height:
+            if ledger.may_be_abandoned(from_height - 1):
+                raise LedgerError(f"only --to-height {from_height} can confirm the last block")
+            # No block is read, which would show that a generation has withdrawn the applied ones.
+            while not client.check_generation():
+                time.sleep(RETRY_DELAY_S)
+            return
         logging.info("following from height %d", from_height)
         # An outage of every validator is waited out. Only a block that all of them refuse is fatal.
         for block in client.follow(from_height, to_height, unavailable_timeout_s=float("inf")):

@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import sqlite3
 import subprocess
 import time
 from collections.abc import Sequence
@@ -34,7 +35,7 @@ from morrow_client import (
     UnknownCause,
 )
 from morrow_client._proto import morrow_pb2 as proto
-from test_ledger import LEDGER, compute_balances, read_balances, run_ledger
+from test_ledger import LEDGER, compute_balances, query_number, read_balances, run_ledger
 from test_membership import EXPIRED, assert_no_expiry
 
 DENY = create_responder(proto.TransferResult(not_yet_known=proto.NotYetKnown()))
@@ -270,6 +271,30 @@ def test_client_of_an_abandoned_epoch_stops_at_the_new_generation(mock: MockNetw
         next(mock.create_client().follow(2, unavailable_timeout_s=5))
 
 
+def test_client_that_lacks_the_admins_of_its_epoch_stops_at_a_reported_generation(
+    mock: MockNetwork,
+) -> None:
+    append_old_blocks(mock)
+    abandoned = FakeLog()
+    replace_key(abandoned)
+    # No founder's admin key has signed it.
+    serve_log(mock, mock.validators, start_generation(mock.log, 1, []))
+    mock.log.network = abandoned.network
+    with pytest.raises(GenerationEndedError):
+        mock.create_client().check_generation()
+
+
+def test_change_of_the_group_key_withdraws_no_height() -> None:
+    log = FakeLog()
+    log.append_block([])
+    state = log.network.trust.export_state()
+    replace_key(log)
+    assert log.network.trust.restore_state(state) is None
+    log.append_block([])
+    start_generation(log, 3)
+    assert log.network.trust.restore_state(state) == 4
+
+
 def test_earlier_key_certifies_no_later_time_and_no_later_epoch() -> None:
     log, thief = FakeLog(), FakeLog()
     header = log.append_block([]).header
@@ -306,13 +331,61 @@ def test_ledger_reverses_withdrawn_entries_only_after_the_acceptance(
     mock.write_directory(tmp_path)
     assert run_ledger(database, tmp_path, 0, 3) == ""
     withdraw_blocks(mock)
-    assert "the generation ended at height 1" in run_ledger(database, tmp_path, 0, 4)
+    for to_height in 3, 4:
+        assert "the generation ended at height 1" in run_ledger(database, tmp_path, 0, to_height)
     assert read_balances(database) == compute_balances(transfers)
     mock.write_directory(tmp_path)
     assert run_ledger(database, tmp_path, 0, 2) == ""
     assert read_balances(database) == compute_balances(transfers[:2])
+    # The generation has ordered the second transfer again.
     output = subprocess.check_output([*LEDGER, "withdrawn", f"--database={database}"], text=True)
     withdrawn_ids = [json.loads(line)["transfer_id"] for line in output.splitlines()]
-    assert withdrawn_ids == [str(it.fields.id) for it in transfers[1:]]
+    assert withdrawn_ids == [str(it.fields.id) for it in transfers[2:]]
     (tmp_path / "genesis.json").write_text(json.dumps(old_genesis))
     assert "the genesis file is outdated" in run_ledger(database, tmp_path, 0, 3)
+
+
+def test_ledger_enters_a_generation_that_withdraws_nothing_at_its_start(
+    mock: MockNetwork, tmp_path: Path
+) -> None:
+    """A process with the old genesis file could otherwise go on applying withdrawn blocks."""
+    database, old_directory = tmp_path / "ledger.db", tmp_path / "old"
+    append_old_blocks(mock)
+    old_directory.mkdir()
+    mock.write_directory(old_directory)
+    assert run_ledger(database, old_directory, 0, 1) == ""
+    withdraw_blocks(mock)
+    mock.write_directory(tmp_path)
+    assert run_ledger(database, tmp_path, 0, 1) == ""
+    assert "the genesis file is outdated" in run_ledger(database, old_directory, 0, 3)
+
+
+@pytest.mark.parametrize("has_block_times", [True, False])
+def test_ledger_keeps_no_block_that_an_earlier_recovery_has_abandoned(
+    mock: MockNetwork, tmp_path: Path, has_block_times: bool
+) -> None:
+    database, log = tmp_path / "ledger.db", mock.log
+    append_old_blocks(mock)
+    mock.write_directory(tmp_path)
+    assert run_ledger(database, tmp_path, 0, 3) == ""
+    del log.blocks[1:]
+    log.start_ms += 60_000
+    kept = [log.blocks[0], *(log.append_block([log.create_transfer(it)]) for it in range(5, 8))]
+    document = start_generation(log, len(kept))
+    first, *later = (
+        {name: getattr(it.header, name) for name in ("height", "view", "timestamp_ms")}
+        for it in kept
+    )
+    row = log.genesis["trust"][-1]
+    row["kept_segments"] = [{"first": first, "last": first}, {"first": later[0], "last": later[-1]}]
+    serve_log(mock, mock.validators, document)
+    mock.write_directory(tmp_path)
+    if has_block_times:
+        assert run_ledger(database, tmp_path, 0, 3) == ""
+        assert read_balances(database) == compute_balances(it.transfers[0] for it in kept[:3])
+        assert query_number(database, "SELECT count(*) FROM withdrawn_entries") == 2
+    else:
+        with closing(sqlite3.connect(database)) as connection:
+            connection.execute("DROP TABLE blocks")
+        assert "--to-height 4" in run_ledger(database, tmp_path, 0, 3)
+        assert "a recovery before release 0.5.0" in run_ledger(database, tmp_path, 0, 4)

@@ -144,27 +144,30 @@ def test_kills_a_second_sink_and_a_restored_database_write_each_transfer_once(
     assert check_rows(devnet, postgres) > 1000
 
 
+def restart_validators(devnet: Devnet, script: str) -> None:
+    for index in range(VALIDATOR_COUNT):
+        devnet.kill_validator(index)
+    subprocess.run(["sh", "-ec", script], cwd=devnet.directory, check=True)
+    for index in range(VALIDATOR_COUNT):
+        devnet.start_validator(index)
+    wait_until("all are ready", lambda: all(map(devnet.is_ready, range(VALIDATOR_COUNT))))
+
+
 def test_generation_stops_the_sink_and_withdraws_rows_once_it_is_accepted(
     devnet: Devnet, postgres: Postgres, tmp_path: Path
 ) -> None:
-    def restart_validators(script: str) -> None:
-        for index in range(VALIDATOR_COUNT):
-            devnet.kill_validator(index)
-        subprocess.run(["sh", "-ec", script], cwd=devnet.directory, check=True)
-        for index in range(VALIDATOR_COUNT):
-            devnet.start_validator(index)
-        wait_until("all are ready", lambda: all(map(devnet.is_ready, range(VALIDATOR_COUNT))))
-
     submit_transfers(devnet, [1])
     restart_validators(
-        "cp genesis.json ..; for it in validator-?; do cp -a $it/data $it/backup; done"
+        devnet, "cp genesis.json ..; for it in validator-?; do cp -a $it/data $it/backup; done"
     )
     old_genesis, height = f"--genesis={tmp_path}/genesis.json", submit_transfers(devnet, [2])
     assert run_sink(devnet.directory, postgres.url, height) == ""
     restart_validators(
+        devnet,
         "for it in validator-?; do rm -r $it/data; mv $it/backup $it/data; done;"
-        f"'{BINARY}' recover rehearse --directory ."
+        f"'{BINARY}' recover rehearse --directory .",
     )
+    assert "--accept-generation" in run_sink(devnet.directory, postgres.url, height, old_genesis)
     height = max(height + 1, submit_transfers(devnet, [3]))
     assert "--accept-generation" in run_sink(devnet.directory, postgres.url, height, old_genesis)
     query = "SELECT sequence, amount FROM {} ORDER BY 1"
@@ -173,6 +176,55 @@ def test_generation_stops_the_sink_and_withdraws_rows_once_it_is_accepted(
     assert postgres.run_query(query.format("transfers")) == [["1", "1"], ["2", "3"]]
     assert postgres.run_query(query.format("withdrawn_transfers")) == [["2", "2"]]
     assert "the genesis file lacks" in run_sink(devnet.directory, postgres.url, 1, old_genesis)
+
+
+def test_row_that_is_in_the_log_again_is_not_listed_as_withdrawn(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    def start_generation(backup: str) -> str:
+        return (
+            f"cp {backup}/genesis.json .; for it in validator-?; do rm -r $it/data;"
+            f"cp -a {backup}/$it/data {backup}/$it/genesis.json $it; done;"
+            f"'{BINARY}' recover rehearse --directory ."
+        )
+
+    backup_script = "mkdir {0}; cp -a genesis.json validator-? {0}"
+    restart_validators(devnet, backup_script.format("older"))
+    height = submit_transfers(devnet, [2])
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    restart_validators(devnet, f"{backup_script.format('newer')}; {start_generation('older')}")
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    assert postgres.run_query("SELECT amount FROM withdrawn_transfers") == [["2"]]
+    restart_validators(devnet, start_generation("newer"))
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    assert postgres.run_query("SELECT amount FROM transfers") == [["2"]]
+    assert postgres.run_query("SELECT amount FROM withdrawn_transfers") == []
+
+
+def test_rows_that_an_earlier_recovery_has_abandoned_are_withdrawn(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    """The last row gets a time within an outage, as the block of an abandoned branch has."""
+    submit_transfers(devnet, [1])
+    restart_validators(devnet, "sleep 1")
+    height = submit_transfers(devnet, [2])
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    flags = "--directory . --exclude-unlisted-recoveries"
+    restart_validators(devnet, f"'{BINARY}' recover rehearse {flags}")
+    row = json.loads((devnet.directory / "genesis.json").read_text())["trust"][-1]
+    start_ms = max(
+        it["first"]["timestamp_ms"]
+        for it in row["kept_segments"]
+        if it["first"]["height"] <= height
+    )
+    assignment = f"ordered_at = to_timestamp({start_ms - 100} / 1000.0)"
+    postgres.run_query(f"UPDATE sink_cursor SET {assignment}, digest = 'abandoned'")
+    postgres.run_query(
+        f"UPDATE transfers SET {assignment}, amount = 9, id = gen_random_uuid() WHERE amount = 2"
+    )
+    assert run_sink(devnet.directory, postgres.url, height) == ""
+    assert check_rows(devnet, postgres) == 2
+    assert postgres.run_query("SELECT amount FROM withdrawn_transfers") == [["9"]]
 
 
 def test_foreign_table_and_other_network_are_refused(

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_types::{Height, LogHeader, LogVerifier, TrustRow};
 use tokio_postgres::Transaction;
 
+use crate::abandoned::find_abandoned_height;
 use crate::rows::{to_system_time, withdraw_rows};
 
 const FORMAT_VERSION: i32 = 1;
@@ -62,7 +63,7 @@ pub async fn create_tables(transaction: &Transaction<'_>, verifier: &LogVerifier
 
 pub struct Cursor {
     height: Height,
-    /// `None` after a withdrawal. The next block is then the first of its generation, so only one verifies.
+    /// `None` after a withdrawal. The genesis file then lets only one block of the next height verify.
     digest: Option<Vec<u8>>,
     ordered_at: Option<SystemTime>,
     next_sequence: u64,
@@ -114,18 +115,12 @@ impl Cursor {
             next_sequence: get_number("next_sequence")?,
         };
         cursor.check_last_row(transaction).await?;
-        if let Some(height) = stored
-            .find_generation_change(&merged)
+        let changed_height = stored.find_generation_change(&merged);
+        let abandoned_height =
+            find_abandoned_height(transaction, &merged, cursor.get_block()).await?;
+        if let Some(height) = (changed_height.into_iter().chain(abandoned_height).min())
             .filter(|it| *it <= cursor.height)
         {
-            let mut new_rows = merged
-                .get_later_rows()
-                .iter()
-                .filter(|it| !rows.contains(it));
-            ensure!(
-                new_rows.all(|it| it.kept_segments.is_empty()),
-                "a recovery before release 0.5.0 may have abandoned earlier blocks too; fill an empty database"
-            );
             let row_count = withdraw_rows(transaction, height, generation).await?;
             tracing::warn!(
                 "generation {generation} abandons {row_count} transfers from height {height} on; the table withdrawn_transfers has them"
@@ -148,17 +143,24 @@ impl Cursor {
         Ok(())
     }
 
+    /// Returns the height and the time of the last block, unless it was withdrawn.
+    fn get_block(&self) -> Option<(Height, SystemTime)> {
+        Some((self.height, self.ordered_at?))
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
     pub fn get_height(&self) -> Height {
         self.height
     }
 
     /// Moves past the block of `header`, which has the next height.
     pub fn advance(&mut self, header: &LogHeader) -> Result<()> {
-        let is_linked = |digest: &Vec<u8>| {
-            *digest == header.previous.0 && self.next_sequence == header.first_sequence
-        };
         ensure!(
-            self.digest.as_ref().is_none_or(is_linked),
+            (self.digest.as_ref()).is_none_or(|digest| *digest == header.previous.0)
+                && self.next_sequence == header.first_sequence,
             "block {} does not follow the stored block {}, so the log has forked",
             header.height,
             self.height

@@ -3,6 +3,7 @@
 //! Rows and the cursor commit together, under the cursor's row lock. So any number of sinks can
 //! share a database, and a database that has lost its latest commits gets those blocks again.
 
+mod abandoned;
 mod cursor;
 mod database;
 mod rows;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::cursor::{Cursor, create_tables, terminate_stalled_sinks};
-use crate::rows::RowWriter;
+use crate::rows::{RowWriter, delete_restored_rows};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The verified blocks that may wait for the database.
@@ -81,10 +82,6 @@ impl Sink {
             .context("cannot connect to the database")?;
         let transaction_timeout = self.unavailable_timeout.max(MIN_TRANSACTION_TIMEOUT);
         let mut height = timeout(transaction_timeout, self.prepare_tables(&mut client)).await??;
-        if self.is_complete(height) {
-            return Ok(height);
-        }
-        tracing::info!("following from height {}", height.plus(1));
         let config = FollowConfig {
             from_height: height.plus(1),
             to_height: self.to_height,
@@ -96,6 +93,12 @@ impl Sink {
             self.connectors.clone(),
             config,
         );
+        if self.is_complete(height) {
+            // No block is read, which would show that a generation has withdrawn the stored ones.
+            follower.confirm_generation().await?;
+            return Ok(height);
+        }
+        tracing::info!("following from height {}", height.plus(1));
         let (sender, mut blocks) = mpsc::channel(MAX_QUEUED_BLOCKS);
         // Dropping the set ends the task.
         let mut reader = tokio::task::JoinSet::new();
@@ -147,6 +150,7 @@ impl Sink {
     ) -> Result<(Height, Height)> {
         let transaction = client.transaction().await?;
         let mut cursor = Cursor::lock(&transaction, &self.verifier).await?;
+        let first_sequence = cursor.get_next_sequence();
         let (mut writer, started_at) = (RowWriter::start(&transaction).await?, Instant::now());
         loop {
             if block.get_header().height == cursor.get_height().plus(1) {
@@ -162,6 +166,10 @@ impl Sink {
             block = next_block;
         }
         writer.finish().await?;
+        if cursor.get_next_sequence() > first_sequence && self.network.generation != self.network.id
+        {
+            delete_restored_rows(&transaction, first_sequence).await?;
+        }
         cursor.commit(transaction, &self.verifier).await?;
         Ok((cursor.get_height(), block.get_header().height))
     }

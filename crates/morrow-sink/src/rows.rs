@@ -123,3 +123,16 @@ pub async fn withdraw_rows(
         )
         .await?)
 }
+
+/// Deletes the withdrawn rows whose transfers are in the log again, from `first_sequence` on.
+pub async fn delete_restored_rows(
+    transaction: &Transaction<'_>,
+    first_sequence: u64,
+) -> Result<()> {
+    let statement = "DELETE FROM withdrawn_transfers
+        WHERE (id, sender) IN (SELECT id, sender FROM transfers WHERE sequence >= $1)";
+    transaction
+        .execute(statement, &[&first_sequence.cast_signed()])
+        .await?;
+    Ok(())
+}

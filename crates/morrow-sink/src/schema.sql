@@ -37,6 +37,8 @@ CREATE TABLE withdrawn_transfers (
     PRIMARY KEY (withdrawn_by, sequence)
 );
 
+CREATE INDEX ON withdrawn_transfers (id);
+
 CREATE VIEW daily_totals AS
 SELECT CAST(ordered_at AT TIME ZONE 'UTC' AS date) AS day, sender, receiver, currency,
     count(*) AS transfer_count, sum(amount) AS amount

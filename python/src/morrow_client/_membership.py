@@ -55,8 +55,8 @@ class Membership:
         """Returns whether `generation` is later than the client's, and the current admins' work.
 
         Any node can replay an earlier document, or one that retired admins have signed.
-        If it `is_reported` by more nodes than can be hostile, the latest known admins count,
-        because no node serves those of an epoch that it has withdrawn.
+        If it `is_reported` by more nodes than can be hostile, that suffices while the current
+        admins are unknown, because no node serves those of an epoch that it has withdrawn.
         """
         if generation.kept_handover is not None:
             # It fails if the document descends from a sibling of the client's generation.
@@ -77,8 +77,7 @@ class Membership:
         return (
             generation.network_id == self.network.id
             and generation.min_timestamp_ms > self.network.trust.rows[-1].min_timestamp_ms
-            and (is_reported or epoch >= self.network.trust.epoch)
-            and approval_count >= quorum
+            and (approval_count >= quorum if epoch >= self.network.trust.epoch else is_reported)
         )
 
     def check_recoveries(self, header: Header, lane_indexes: Sequence[int]) -> None:

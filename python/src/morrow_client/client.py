@@ -166,7 +166,15 @@ class Client:
         """No claim of a later generation verifies, so its expiries look unconfirmed."""
         if Unknown(UnknownCause.UNCONFIRMED_EXPIRY) in results:
             with suppress(StoppedError):
-                self._epochs.generation_check.check_generation()
+                self.check_generation()
+
+    def check_generation(self) -> bool:
+        """Returns whether the nodes confirm that no generation has withdrawn blocks.
+
+        `follow` does that for each block. It raises `StoppedError` if the genesis file must be
+        replaced.
+        """
+        return self._epochs.generation_check.check_generation()
 
     def follow(
         self,

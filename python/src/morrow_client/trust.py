@@ -165,7 +165,8 @@ class TrustTable:
         """Adopts the keys in `text`, which is `None` for data that predates `export_state`.
 
         Returns the first height at which the genesis file withdraws blocks that were verified under
-        `text`, if any. Raises `ProofError` if that file is of an earlier generation or conflicts.
+        `text`, if it has a later generation. That height can exceed the caller's last block.
+        Raises `ProofError` if that file is of an earlier generation or conflicts.
         """
         stored = TrustTable(self.rows[:1])
         if text is not None:
@@ -183,10 +184,24 @@ class TrustTable:
                 raise ProofError(
                     f"the genesis file is outdated: it lacks generation {stored.generation.hex()}"
                 )
-            heights = (row.first_height for row in self.rows + stored.rows)
-            return min(
-                (it for it in heights if self.get_row(it) != stored.get_row(it)), default=None
+            changed_heights = (
+                height
+                for height in (row.first_height for row in self.rows + stored.rows)
+                if self.get_row(height).generation != stored.get_row(height).generation
             )
+            return min(changed_heights, default=None)
+
+    def is_block_abandoned(self, height: int, timestamp_ms: int) -> bool:
+        """Returns whether `kept_segments` exclude a block that the caller has verified earlier."""
+        return any(
+            not any(
+                it.first.height <= height <= it.last.height
+                and it.first.timestamp_ms <= timestamp_ms <= it.last.timestamp_ms
+                for it in row.kept_segments
+            )
+            for row in self.rows
+            if row.kept_segments and timestamp_ms < row.min_timestamp_ms
+        )
 
     def _find_index(self, height: int) -> int:
         indexes = reversed(range(len(self.rows)))

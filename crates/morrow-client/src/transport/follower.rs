@@ -141,6 +141,21 @@ impl Follower {
         self.idle_timeout = idle_timeout;
     }
 
+    /// Fails unless the nodes confirm within `unavailable_timeout` that the generation continues.
+    /// [`Self::next_block`] does that for each block.
+    pub async fn confirm_generation(&self) -> Result<(), ClientError> {
+        let unavailable_timeout = self.state.lock().await.config.unavailable_timeout;
+        let started_at = Instant::now();
+        while let Err(error) = self.epochs.confirm_generation().await {
+            self.epochs.require_running()?;
+            if started_at.elapsed() >= unavailable_timeout {
+                return Err(error);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(())
+    }
+
     /// Returns the next block, or `None` after `to_height`. It can be cancelled, and called again
     /// after an error, without skipping or repeating a block.
     pub async fn next_block(&mut self) -> Result<Option<VerifiedBlock>, ClientError> {

@@ -160,7 +160,8 @@ impl EpochTracker {
         self.confirm_generation().await
     }
 
-    async fn confirm_generation(self: &Arc<Self>) -> Result<(), ClientError> {
+    /// Fails unless a recent check shows that the generation continues.
+    pub async fn confirm_generation(self: &Arc<Self>) -> Result<(), ClientError> {
         match self.run_check().await? {
             CheckResult::Confirmed => Ok(()),
             CheckResult::Unconfirmed => Err(ClientError::UnconfirmedGeneration),

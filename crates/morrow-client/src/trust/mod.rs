@@ -91,16 +91,16 @@ impl TrustState {
     /// Fails if a quorum of the current admins has signed `signed`, and it is later than the reader's
     /// generation. Any node can replay an earlier document, or one that retired admins have signed.
     pub fn check_generation(&mut self, signed: &SignedGeneration) -> Result<(), StopCause> {
-        self.check_approvals(signed, Self::get_current_epoch)
+        self.check_approvals(signed, false)
     }
 
     /// Like [`Self::check_generation`], for a generation that more nodes report than can be hostile.
-    /// If it has withdrawn the reader's epoch, no node serves those admins, so the latest known count.
+    /// If it has withdrawn the reader's epoch, no node serves those admins, so the reports suffice.
     pub fn check_reported_generation(
         &mut self,
         signed: &SignedGeneration,
     ) -> Result<(), StopCause> {
-        self.check_approvals(signed, Self::get_latest)
+        self.check_approvals(signed, true)
     }
 
     /// A later key can show that retired shares have certified the latest epoch.
@@ -114,7 +114,7 @@ impl TrustState {
     fn check_approvals(
         &mut self,
         signed: &SignedGeneration,
-        get_signers: fn(&Self) -> Option<&VerifiedEpoch>,
+        is_reported: bool,
     ) -> Result<(), StopCause> {
         let generation = &signed.generation;
         if let Some(handover) = &generation.kept_handover {
@@ -124,7 +124,8 @@ impl TrustState {
         let min_timestamp_ms = self.verifier.get_table().get_last_row().min_timestamp_ms;
         let has_ended = generation.network == self.network.id
             && generation.min_timestamp_ms > min_timestamp_ms
-            && get_signers(self).is_some_and(|it| signed.is_approved_by(&it.configuration));
+            && (self.get_current_epoch())
+                .map_or(is_reported, |it| signed.is_approved_by(&it.configuration));
         if has_ended {
             return Err(StopCause::GenerationEnded {
                 kept_height: generation.get_kept_height(),

@@ -222,7 +222,7 @@ async fn old_receipt_needs_a_check_unless_one_node_is_listed() {
     assert!(matches!(result, Ok(Lookup::Found(_))));
 }
 
-/// No node serves the admins of the withdrawn epoch, so those of the kept epoch count.
+/// No node serves the admins of the withdrawn epoch.
 #[tokio::test]
 async fn reader_of_a_withdrawn_key_stops_at_the_generation_that_the_nodes_report() {
     let mut mock = MockNetwork::start(&[Honest; 4]).await;
@@ -375,6 +375,26 @@ fn only_a_quorum_of_the_latest_admins_ends_a_generation() {
     ];
     assert!(!signed.is_approved_by(&Configuration::from_genesis(&log.genesis)));
     assert_eq!(founders.check_generation(&signed), Ok(()));
+}
+
+#[test]
+fn reported_generation_needs_approvals_only_while_the_admins_are_known() {
+    let [mut log, mut grown] = [(); 2].map(|()| TestLog::new(4, Default::default()));
+    log.start_generation(Height(0));
+    let mut signed = log.genesis.generations[0].clone();
+    // The admins of the reader's epoch have signed it, and no founder has.
+    signed.approvals.clear();
+    grown.grow_network(10);
+    assert_eq!(
+        create_trust_state(&grown).check_reported_generation(&signed),
+        Ok(())
+    );
+    grown.handover = None;
+    assert!(
+        create_trust_state(&grown)
+            .check_reported_generation(&signed)
+            .is_err()
+    );
 }
 
 #[test]
