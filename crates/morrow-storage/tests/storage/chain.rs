@@ -212,7 +212,9 @@ impl Chain {
             // A later version adds clock words, which the blocks of the fixtures lack.
             ..Proposal::clone(&create_finality(ProposalVersion::V4, 1).proposal)
         };
+        let enforces_deadlines = self.clock.enforces_deadlines;
         (self.clock).advance(&self.network, self.now_ms - elapsed_ms, &proposal, |_| 0);
+        self.clock.enforces_deadlines = enforces_deadlines;
     }
 
     /// Orders the unordered batches. It drops the third transfer of each, as if a duplicate.
