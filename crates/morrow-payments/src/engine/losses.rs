@@ -1,6 +1,6 @@
 //! Withdraws the payments that a generation has lost, and lists those that are not paid again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Result;
 use morrow_types::{Height, TransferId};
@@ -80,29 +80,11 @@ impl Engine {
             height: first_height,
             ..RowBounds::default()
         };
-        let mut entries = Vec::new();
-        for row_id in self.find_first_row(bounds)?..self.summary.next_row_id {
-            if let Some(row) = self.read_row(row_id)?
-                && row.get_height() >= first_height
-                && row.network_number == self.network_number
-            {
-                let mut payments = self.list_payments(&row.tag)?.into_iter();
-                if payments.all(|it| it.row_id != row_id) {
-                    self.remove_row(row_id);
-                    continue;
-                }
-                let lost = LostRow::new(&row, row.reference.as_ref());
-                if entries.len() < MAX_LOGGED_PAYMENTS {
-                    let reference = &lost.payment.reference;
-                    tracing::warn!(reference, id = %row.id, "an acknowledged payment is lost");
-                }
-                self.additions.lost_rows.push(lost);
-                self.remove_entry(&row);
-                entries.push(row);
-            }
-        }
-        for entry in &entries {
-            self.restore_earlier_payment(&entry.tag)?;
+        let row_ids = self.find_first_row(bounds)?..self.summary.next_row_id;
+        let entries = self.withdraw_rows(row_ids, first_height)?;
+        for entry in entries.iter().take(MAX_LOGGED_PAYMENTS) {
+            let reference = entry.reference.as_ref().map(Reference::as_str);
+            tracing::warn!(reference, id = %entry.id, "an acknowledged payment is lost");
         }
         let additions = &mut self.additions;
         additions.withdrawn_height = additions
@@ -116,6 +98,36 @@ impl Engine {
                 "{} payments from height {first_height} on are lost. `morrow reconcile` lists them; submit each reference again to pay it",
                 entries.len()
             );
+        }
+        Ok(entries)
+    }
+
+    /// Removes the rows among `row_ids` from `first_height` on, and returns their payments. They are
+    /// listed as lost only if [`Self::withdraw_payments`] runs in the same transaction.
+    pub(super) fn withdraw_rows(
+        &mut self,
+        row_ids: impl Iterator<Item = u64>,
+        first_height: Height,
+    ) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        for row_id in row_ids {
+            if let Some(row) = self.read_row(row_id)?
+                && row.get_height() >= first_height
+                && row.network_number == self.network_number
+            {
+                let mut payments = self.list_payments(&row.tag)?.into_iter();
+                if payments.all(|it| it.row_id != row_id) {
+                    self.remove_row(row_id);
+                    continue;
+                }
+                let lost = LostRow::new(&row, row.reference.as_ref());
+                self.additions.lost_rows.push(lost);
+                self.remove_entry(&row);
+                entries.push(row);
+            }
+        }
+        for entry in &entries {
+            self.restore_earlier_payment(&entry.tag)?;
         }
         Ok(entries)
     }
@@ -150,6 +162,11 @@ impl Engine {
                 (None, None) => payments.push(payment),
             }
         }
+        // A skipped block may have ordered such an id, so its result is unknown.
+        let attempts = self.list_attempts()?.into_iter();
+        let skipped_ids =
+            HashSet::<_>::from_iter(attempts.filter(|it| it.needs_proof).map(|it| it.id));
+        named.retain(|_, it| !skipped_ids.contains(&it.id));
         for (text, mut payment) in named {
             match find_recorded_state(self, &Reference(text))? {
                 Some(ReferenceState::Paid(it)) if self.is_repayment(it.id, &payment) => continue,

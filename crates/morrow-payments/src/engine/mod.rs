@@ -5,6 +5,7 @@
 //! cursor to the store together. A crash therefore leaves an earlier state, which is as safe as a backup,
 //! and no payment has to wait for a commit.
 
+mod abandoned;
 mod attempts;
 mod blocking_condition;
 mod changes;

@@ -1,13 +1,11 @@
 //! Keeps the group keys that a payer has learned, and withdraws what a new generation has lost.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
-use morrow_types::{Height, KeptSegment, LogVerifier, TrustRow};
+use morrow_types::{Height, LogVerifier, TrustRow};
 
 use super::Engine;
 use super::errors::OtherGeneration;
@@ -110,61 +108,11 @@ impl Engine {
         let network = self.get_network(self.network_number);
         (network.trust.rows.last()).map_or(network.id, |row| row.generation)
     }
-
-    /// If the file has read a block that a recovery before release 0.5.0 has abandoned, rewinds it to
-    /// the last payment that `segments` prove to be kept. They do not show where the branches part.
-    fn withdraw_abandoned_blocks(&mut self, segments: &[KeptSegment]) -> Result<()> {
-        let cursor = self.get_cursor().clone();
-        if (cursor.iter_anchor_blocks()).all(|(height, ms)| is_kept(segments, height, ms..=ms)) {
-            return Ok(());
-        }
-        let (mut kept_heights, mut end_height) = (BTreeSet::new(), Height(u64::MAX));
-        for row_id in self.summary.first_row_id..self.summary.next_row_id {
-            let Some(row) = self
-                .read_row(row_id)?
-                .filter(|it| it.network_number == self.network_number)
-            else {
-                continue;
-            };
-            let (height, times) = (row.get_height(), self.describe_entry(&row).times);
-            let anchor = cursor.iter_anchor_blocks().find(|it| it.0 == height);
-            let times_ms = anchor.map_or(times.start().0..=times.end().0, |(_, ms)| ms..=ms);
-            if is_kept(segments, height, times_ms) {
-                kept_heights.insert(height);
-            } else {
-                end_height = end_height.min(height);
-            }
-        }
-        let kept_height = kept_heights
-            .range(..end_height)
-            .next_back()
-            .map_or(Height(0), |it| *it);
-        let entries = self.withdraw_payments(kept_height.plus(1))?;
-        self.get_cursor().withdraw_blocks(kept_height.plus(1));
-        // Some of them may be kept, so each stays an attempt until the log decides it.
-        for entry in entries.into_iter().filter(|it| it.reference.is_some()) {
-            self.insert_entry(entry.into_attempt());
-        }
-        Ok(())
-    }
-}
-
-/// Returns whether every block at `height` with a timestamp in `times_ms` is in the log.
-fn is_kept(segments: &[KeptSegment], height: Height, times_ms: RangeInclusive<u64>) -> bool {
-    let contains_block = |KeptSegment { first, last }: &KeptSegment| {
-        (first.height..=last.height).contains(&height)
-            && first.timestamp_ms <= *times_ms.start()
-            && *times_ms.end() <= last.timestamp_ms
-    };
-    let follows = |KeptSegment { last, .. }: &KeptSegment| {
-        height > last.height && *times_ms.start() > last.timestamp_ms
-    };
-    segments.iter().any(contains_block) || segments.last().is_none_or(follows)
 }
 
 impl NetworkState {
     /// Iterates over the height and the timestamp of each block that ties the file to the log.
-    fn iter_anchor_blocks(&self) -> impl Iterator<Item = (Height, u64)> {
+    pub(super) fn iter_anchor_blocks(&self) -> impl Iterator<Item = (Height, u64)> {
         let anchors = &self.anchors;
         (self.get_timestamp_height().into_iter())
             .map(|height| (height, self.timestamp_ms))
@@ -174,13 +122,17 @@ impl NetworkState {
     }
 
     /// Forgets everything about the blocks from `first_height` on.
-    fn withdraw_blocks(&mut self, first_height: Height) {
+    pub(super) fn withdraw_blocks(&mut self, first_height: Height) {
         let is_rewound = self.next_height > first_height;
         if is_rewound {
             self.set_heights(first_height, None);
             (self.timestamp_ms, self.anchors.last_block) = (0, None);
         }
         let anchors = &mut self.anchors;
+        // Only that block would show a rollback that preceded the generation.
+        if is_rewound {
+            anchors.retain_last_transfer();
+        }
         anchors
             .imported_blocks
             .retain(|(height, _)| *height < first_height);

@@ -30,8 +30,22 @@ async fn compare_with_log(
     let latest = latest.context("no validator could be reached")?;
     // While the log is shorter than the record, only its latest header shows the loss.
     state_file.check_headers(vec![latest]).await?;
+    let mut is_unanswered = false;
     for &(height, timestamp_ms) in &anchors.imported_blocks {
-        compare_block(client, state_file, height).await?;
+        if !compare_block(client, state_file, height).await? {
+            // A client that reaches too few members must still pay. The block stays listed for later.
+            if is_unanswered {
+                continue;
+            }
+            match client.check_block_timestamp(height, timestamp_ms).await {
+                Ok(SenderHistory::Contradicted) => state_file.report_lost_blocks().await?,
+                Ok(SenderHistory::Confirmed | SenderHistory::Unavailable) => {}
+                Err(_) => {
+                    is_unanswered = true;
+                    continue;
+                }
+            }
+        }
         // From now on, a loss of this block is also one of the last transfer.
         let removal = state_file.execute(move |engine| {
             let blocks = &mut engine.get_cursor().anchors.imported_blocks;

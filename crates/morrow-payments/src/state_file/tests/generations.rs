@@ -471,6 +471,120 @@ async fn payment_outside_the_kept_segments_is_listed_as_lost() {
     }
 }
 
+/// Returns a generation's segments for a log that has resumed from its first `kept_count` blocks.
+fn split_log(log: &[Block], kept_count: usize) -> Vec<KeptSegment> {
+    let (kept, recovered) = log.split_at(kept_count);
+    [kept, recovered].map(create_segment).into()
+}
+
+impl Model {
+    /// Pays twice at heights 3 and 4, and leaves the rows without their times, as a conversion does.
+    async fn add_converted_payments(&mut self, has_anchors: bool) -> [Receipt; 2] {
+        self.clock_ms = self.unpaid[0].1.to_ref().get_id().get_created_ms();
+        self.log[0].header.timestamp_ms = self.clock_ms;
+        self.append_block(false);
+        let receipts = [(); 2].map(|()| self.append_block(true).unwrap());
+        let copies = receipts.clone();
+        let conversion = self.state_file.execute(move |engine| {
+            for receipt in &copies {
+                let id = receipt.transfer.to_ref().get_id();
+                let payment = Payment::from(receipt.transfer.to_ref());
+                engine.insert_entry(crate::engine::Entry {
+                    reference: Some(format!("model-{}", payment.amount).parse()?),
+                    is_exact: true,
+                    settlement: Some(receipt.into()),
+                    ..crate::engine::Entry::from_payment(engine.network_number, id, &payment)
+                });
+            }
+            if has_anchors {
+                let header = &copies[1].certified.header;
+                engine.advance_cursor(Height(1), header.height.plus(1), header.timestamp_ms)?;
+            }
+            Ok(())
+        });
+        conversion.await.unwrap();
+        receipts
+    }
+
+    async fn list_lost_heights(&self) -> Vec<Option<Height>> {
+        let payments = self.state_file.list_lost_payments(Vec::new()).await;
+        Vec::from_iter(payments.unwrap().iter().map(|it| it.height))
+    }
+}
+
+#[tokio::test]
+async fn row_without_an_anchor_is_lost_only_once_the_log_lacks_it() {
+    let fixture = Fixture::load(4);
+    let payments = sign_payments(&fixture);
+    for is_skipped in [false, true] {
+        let mut model = Model::new(&fixture, &payments[..2], 0);
+        model.add_converted_payments(false).await;
+        model.log.pop();
+        model.append_block(false);
+        (model.start_generation(0, split_log(&model.log, 3)).await).unwrap();
+        let decision = decide_order(&model.state_file, &payments[0].0).await;
+        assert!(!matches!(decision, Decision::Paid(_)));
+        if is_skipped {
+            let skip = model.state_file.execute(|it| it.skip_blocks(Height(5)));
+            assert!(skip.await.unwrap());
+            assert_eq!(model.list_lost_heights().await, []);
+        } else {
+            model.read_log(model.log.len()).await.unwrap();
+            assert_eq!(model.list_lost_heights().await, [Some(Height(4))]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn stored_receipt_proves_that_a_converted_row_is_kept() {
+    let fixture = Fixture::load(4);
+    let payments = sign_payments(&fixture);
+    let mut model = Model::new(&fixture, &payments[..2], 0);
+    let [kept, _] = model.add_converted_payments(true).await;
+    let settlement = Settlement::from(&kept);
+    let connection = rusqlite::Connection::open(&model.path).unwrap();
+    let row = (settlement.sequence, borsh::to_vec(&kept).unwrap());
+    (connection.execute("INSERT INTO receipts VALUES (0, ?, ?, NULL)", row)).unwrap();
+    model.log.pop();
+    model.append_block(false);
+    (model.start_generation(0, split_log(&model.log, 3)).await).unwrap();
+    assert_eq!(model.list_lost_heights().await, [Some(Height(4))]);
+    let stored = model
+        .state_file
+        .execute(move |it| it.get_receipt(settlement));
+    assert!(stored.await.unwrap().is_some());
+}
+
+/// A quorum has lost the block of the payment without a generation, and has then pruned its height.
+#[tokio::test]
+async fn rollback_is_noticed_after_an_import_or_a_later_generation() {
+    let fixture = Fixture::load(4);
+    let payments = sign_payments(&fixture);
+    for is_imported in [false, true] {
+        let mut model = Model::new(&fixture, &payments[..2], 0);
+        model.send_payment().await.unwrap();
+        if !is_imported {
+            (0..8).for_each(|_| drop(model.append_block(false)));
+            model.read_log(model.log.len()).await.unwrap();
+        }
+        model.log.truncate(3);
+        model.append_block(false);
+        let later_receipt = model.append_block(is_imported);
+        model.prune_blocks();
+        match later_receipt {
+            Some(receipt) => drop(model.import_receipt(receipt).await.unwrap()),
+            None => model.start_generation(0, Vec::new()).await.unwrap(),
+        }
+        let error = check_continuity(&model, &model.state_file)
+            .await
+            .unwrap_err();
+        assert!(
+            format!("{error:#}").contains("replaced blocks"),
+            "{error:#}"
+        );
+    }
+}
+
 fn create_segment(blocks: &[Block]) -> KeptSegment {
     KeptSegment {
         first: (&blocks[0].header).into(),
