@@ -74,7 +74,7 @@ Since the timestamps did catch that, their deletion was a regression.
 
 The lost log and the idle key get the same answers, so no rule in the client alone separates them. `timestamps.bin` and `is_timestamp_only` are therefore back, in the formats of 0.4.0 and at 315 MB a year.
 They need no branches, and no change to the sender index. A command with a pruned cursor makes one more request to each node.
-Release 0.4.0 also compared the timestamps of pruned imports and of a converted file's cursor. Those comparisons are not restored.
+Release 0.4.0 also compared the timestamps of pruned imports and of a converted file's cursor. Those comparisons were restored later, for the [imports](pruned-import-rollback-unnoticed.md) and the [cursor](converted-file-with-explicit-id-is-refused.md).
 
 `undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` tests the rule.
 

@@ -119,11 +119,6 @@ impl CardFile {
         self.role
     }
 
-    /// Returns the epoch for which the card was written.
-    pub fn get_epoch(&self) -> u64 {
-        self.epoch
-    }
-
     /// Returns the card's public key, or `None` for the card of a resharing.
     pub fn get_encryption_key(&self) -> Option<PublicShare> {
         self.encryption_key

@@ -1,9 +1,11 @@
 //! Decides whether this binary could take over from the earlier one that is running.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, ensure};
 use morrow_keys::list_card_files;
 use morrow_storage::{FileDisk, VoteLog, open_reader, read_epochs};
-use morrow_types::{ClockState, Configuration, EpochRecord, LogRecord, View};
+use morrow_types::{ClockState, Configuration, EpochRecord, LogHeader, LogRecord, View};
 
 use super::release::check_own_version;
 use crate::Setup;
@@ -13,6 +15,8 @@ use crate::check::check_voting_setup;
 const RECOVERY_VIEW_GAP: u64 = 1 << 30;
 /// No later protocol resumes from lost votes without a generation.
 const LAST_RECOVERING_PROTOCOL: u32 = 5;
+/// No network completes a resharing and an upgrade in this time.
+const MAX_ABSENCE_MS: u64 = 5_000;
 
 /// Fails unless this binary speaks `protocol_version`, and can use the member's configuration, keys
 /// and data. It takes no lock and converts no file, because the earlier binary still needs them.
@@ -22,19 +26,24 @@ pub fn check_takeover(setup: &Setup, protocol_version: u32) -> Result<()> {
     let (directory, network) = (&setup.config.data_directory, &setup.network);
     let check_data = || {
         let open_disk = || FileDisk::open_read_only(directory);
-        // In this order, a recovery that has left the vote log is in the last block.
+        // The validator may be running. Each read includes what the previous one has shown to be past.
         let votes = VoteLog::read_records(open_disk()?, network)?;
+        let last_header = check_last_block(setup, open_disk()?)?;
         let records = read_epochs(open_disk()?, network)?;
         let handovers = EpochRecord::list_handovers(&records);
         let current =
             (handovers.last()).map_or(setup.keyring.get_genesis(), |it| &it.configuration);
         check_pending_changes(&records, current)?;
-        let last_view = check_last_block(setup, open_disk()?)?;
-        check_resharing_cards(setup, current)?;
-        // After the handover, only peers of the new protocol can confirm the votes.
-        let is_before_handover = current.change.protocol_version <= LAST_RECOVERING_PROTOCOL;
-        if is_before_handover && protocol_version == LAST_RECOVERING_PROTOCOL + 1 {
-            check_vote_log(&votes, last_view)?;
+        if protocol_version == LAST_RECOVERING_PROTOCOL + 1 {
+            // After the handover, only peers of the new protocol can confirm votes or supply blocks.
+            let is_before_handover = current.change.protocol_version <= LAST_RECOVERING_PROTOCOL;
+            if is_before_handover {
+                check_vote_log(&votes, last_header.map_or(View(0), |it| it.view))?;
+            }
+            let age_ms = (UNIX_EPOCH.elapsed()?.as_millis() as u64)
+                .saturating_sub(last_header.map_or(0, |it| it.timestamp_ms));
+            let max_age_ms = MAX_ABSENCE_MS + 2 * current.change.parameters.block_interval_ms;
+            check_resharing_cards(setup, current, is_before_handover && age_ms > max_age_ms)?;
         }
         anyhow::Ok(())
     };
@@ -57,8 +66,8 @@ fn check_pending_changes(records: &[EpochRecord], current: &Configuration) -> Re
 }
 
 /// No validator of this release votes on such a log, so an unattended switch would halt the network.
-/// Returns the block's view.
-fn check_last_block(setup: &Setup, disk: FileDisk) -> Result<View> {
+/// Returns the block's header.
+fn check_last_block(setup: &Setup, disk: FileDisk) -> Result<Option<LogHeader>> {
     let network = &setup.network;
     let reader = open_reader(disk, network)?;
     let chunk = reader.read_chunk(reader.get_height(), 0)?;
@@ -68,7 +77,7 @@ fn check_last_block(setup: &Setup, disk: FileDisk) -> Result<View> {
         !lists_recovery || network.generation != network.id,
         "the log lists a recovery from lost state, and so needs a generation. Upgrade by a joint restart instead, with `morrow recover`"
     );
-    Ok(chunk.map_or(View(0), |it| it.certified.header.view))
+    Ok(chunk.map(|it| it.certified.header))
 }
 
 /// The earlier release keeps a result for a minute, and a due handover directly follows a recovery.
@@ -90,25 +99,24 @@ fn check_vote_log(votes: &[LogRecord], last_view: View) -> Result<()> {
 }
 
 /// Only the earlier release can compute a share from a resharing, and it runs no more after the switch.
-/// A member that has been absent cannot know yet whether its card was used.
-fn check_resharing_cards(setup: &Setup, current: &Configuration) -> Result<()> {
+/// A member that `is_behind` cannot know yet whether one has used its card.
+fn check_resharing_cards(setup: &Setup, current: &Configuration, is_behind: bool) -> Result<()> {
     let (keyring, change) = (&setup.keyring, &current.change);
-    let share_epoch = (keyring.get_latest_configuration()).map_or(0, |it| it.change.epoch);
-    let lacks_share = change.key.is_none()
-        && change.find_member(keyring.member).is_some()
-        && keyring.find_signer(current).is_none();
-    for card in list_card_files(&setup.config.to_key_directory())? {
-        let epoch = card.get_epoch();
-        if card.get_encryption_key().is_none()
-            && epoch > share_epoch
-            && (epoch > change.epoch || lacks_share)
-        {
-            bail!(
-                "{} is the card of a resharing for epoch {epoch}, which only the earlier release can finish. Run its `reconfigure step` and `finish`, or delete the card if that change was given up",
-                card.get_path().display()
-            );
-        }
-    }
+    let cards = list_card_files(&setup.config.to_key_directory())?;
+    let Some(card) = cards.iter().find(|it| it.get_encryption_key().is_none()) else {
+        return Ok(());
+    };
+    let path = card.get_path().display();
+    ensure!(
+        change.key.is_some()
+            || change.find_member(keyring.member).is_none()
+            || keyring.find_signer(current).is_some(),
+        "this member lacks the share of a resharing, which only the earlier release can finish. Run its `reconfigure step` and `finish`. To switch without that share, delete {path} and any other card"
+    );
+    ensure!(
+        !is_behind,
+        "this member may have missed a resharing with its card {path}, which only the earlier release can finish. The check passes once this validator has a current block"
+    );
     Ok(())
 }
 
