@@ -184,7 +184,7 @@ def test_row_that_is_in_the_log_again_is_not_listed_as_withdrawn(
     def start_generation(backup: str) -> str:
         return (
             f"cp {backup}/genesis.json .; for it in validator-?; do rm -r $it/data;"
-            f"cp -a {backup}/$it/data {backup}/$it/genesis.json $it; done;"
+            f"cp -a {backup}/$it/data $it; done;"
             f"'{BINARY}' recover rehearse --directory ."
         )
 
