@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use morrow_storage::{ArchiveError, Opened};
+use morrow_storage::{ArchiveError, BlockReader, Opened};
 use morrow_types::{ClockState, DataRecord, EpochRecord, Handover, Height, LogVerifier};
 use rangemap::RangeSet;
 
 use crate::Archive;
-use crate::error::Result;
+use crate::error::{Result, ignore_damage};
 use crate::stored_objects::StoredObject;
 
 /// The result of [`Archive::restore_latest_blocks`].
@@ -75,6 +75,28 @@ impl Archive {
             restored_height,
             unrestored_height: (last_height > storage.reader.get_height()).then_some(last_height),
         })
+    }
+
+    /// Returns the covered heights that are not known to be damaged. It first lists the directories of
+    /// the heights that `blocks` lacks, down to the block time `start_ms`, which finds lost objects.
+    pub fn find_present_heights(
+        &self,
+        blocks: &BlockReader,
+        start_ms: u64,
+    ) -> Result<RangeSet<u64>> {
+        self.update_archived_heights(blocks)?;
+        let mut unchecked = self.get_covered_heights()?;
+        (blocks.list_held().iter()).for_each(|it| unchecked.remove(it.start().0..it.end().0 + 1));
+        while let Some(height) = unchecked.last().map(|it| it.end - 1) {
+            self.check_directory(height)?;
+            unchecked.remove(self.get_directory_heights(height));
+            if ignore_damage(self.find_object(height))?
+                .is_some_and(|it| it.entry.first_timestamp_ms < start_ms)
+            {
+                break;
+            }
+        }
+        self.get_intact_heights()
     }
 
     fn verify_object(

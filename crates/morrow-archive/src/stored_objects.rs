@@ -40,12 +40,28 @@ struct ObjectInput<'a> {
     buffer: Bytes,
 }
 
+impl ObjectInput<'_> {
+    /// As in a scrub, the object ends where the store refuses it twice, and lists its directory after
+    /// each refusal. A timeout does not count.
+    fn read_next_range(&self) -> io::Result<Bytes> {
+        let directory = self.name.rsplit_once('/').map_or("", |it| it.0);
+        for _ in 0..2 {
+            match (self.store).read_range(self.name, self.offset..self.offset + MAX_READ_BYTES) {
+                Err(error) if error.kind() != io::ErrorKind::TimedOut => {
+                    self.store.list_directory(directory)?
+                }
+                result => return result,
+            };
+        }
+        Ok(Bytes::new())
+    }
+}
+
 impl Read for ObjectInput<'_> {
     fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
         if self.buffer.is_empty() {
-            let range = self.offset..self.offset + MAX_READ_BYTES;
             // The reader would take some error kinds for the end of the object.
-            self.buffer = (self.store.read_range(self.name, range)).map_err(io::Error::other)?;
+            self.buffer = self.read_next_range().map_err(io::Error::other)?;
             self.offset += self.buffer.len() as u64;
         }
         let bytes = self.buffer.split_to(output.len().min(self.buffer.len()));
@@ -91,6 +107,12 @@ impl Archive {
             }
         }
         Ok(generations)
+    }
+
+    /// Returns whether the store has the prefix of any generation.
+    pub fn has_any_generation(&self) -> Result<bool> {
+        let mut names = self.store.list_directory("")?.into_keys();
+        Ok(names.any(|name| name.parse::<Digest>().is_ok()))
     }
 
     /// Passes the objects with some of `heights` to `visit`, by descending last height, until it breaks.

@@ -30,7 +30,7 @@ pub struct Consent<'a> {
     /// The member's retention period. It need not hold blocks that are this much older than the kept one.
     pub retention_ms: Option<u64>,
     /// The blocks in the member's archive. It need hold them only within the duplicate window.
-    pub archived_ranges: &'a [ArchivedRange],
+    pub archived_ranges: Option<&'a [ArchivedRange]>,
     /// The operator approves although the validator lacks blocks below the kept one.
     pub allows_missing_blocks: bool,
     /// The operator approves other `kept_segments` than those of the member's report.
@@ -370,7 +370,7 @@ impl<'a> StoppedValidator<'a> {
         // Retention also prunes the blocks that an archive seems to have, whatever their age.
         let first_height = reader.get_first_height();
         let pruned = Some(Height(1)..=first_height.minus(1))
-            .filter(|it| !it.is_empty() && !consent.archived_ranges.is_empty());
+            .filter(|it| !it.is_empty() && consent.archived_ranges.is_some());
         let gaps = pruned.into_iter().chain(reader.get_missing()).rev();
         for gap in gaps.filter(|gap| *gap.start() < kept.height) {
             let next = reader.read_header(gap.end().plus(1))?;
@@ -378,7 +378,7 @@ impl<'a> StoppedValidator<'a> {
             if !is_retained(age_ms) {
                 break;
             }
-            let archived = (consent.archived_ranges.iter())
+            let archived = (consent.archived_ranges.into_iter().flatten())
                 .find(|it| it.heights.contains(gap.end()))
                 .filter(|_| age_ms >= window_ms || *gap.end() < first_height)
                 .ok_or_else(|| RecoveryError::MissingHistory(gap.clone()))?;

@@ -366,10 +366,10 @@ fn archive_waives_only_the_retained_blocks_that_it_has() {
     for (first_height, retained_count, expected) in cases {
         let consent = Consent {
             retention_ms: retained_count.map(|it| it * INTERVAL_MS),
-            archived_ranges: &[ArchivedRange {
+            archived_ranges: Some(&[ArchivedRange {
                 heights: Height(first_height)..=Height(90),
                 first_timestamp_ms: Some(START_MS + first_height * INTERVAL_MS),
-            }],
+            }]),
             ..Consent::default()
         };
         let mut validator =

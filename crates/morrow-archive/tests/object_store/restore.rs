@@ -107,16 +107,45 @@ fn failed_request_is_not_taken_for_damage() {
         create_store(&chain),
         create_genesis().create_verifier().unwrap(),
     );
-    for index in 0.. {
-        store.inject_fault(StoreFault::Refusal, index..index + 1);
+    let restore = || {
         let archive = open_archive(&store, 1, SMALL_LAYOUT).0;
-        if let Ok(restoration) =
-            archive.restore_latest_blocks(&mut open_empty_disk(&chain), &verifier)
-        {
-            assert_eq!(restoration.restored_height, Some(Height(60)));
-            return assert!(index > 3);
+        archive.restore_latest_blocks(&mut open_empty_disk(&chain), &verifier)
+    };
+    let (first_count, expected) = (store.get_request_count(), restore().unwrap());
+    assert_eq!(expected.restored_height, Some(Height(60)));
+    for index in 0..store.get_request_count() - first_count {
+        for (fault, count) in [
+            (StoreFault::Refusal, 1),
+            (StoreFault::Refusal, 3),
+            (StoreFault::Timeout, 1),
+        ] {
+            store.inject_fault(fault, index..index + count);
+            assert!(restore().ok().is_none_or(|it| it == expected), "{index}");
         }
     }
+}
+
+#[test]
+fn unreadable_object_costs_only_its_own_blocks() {
+    let chain = create_chain(1, BLOCK_COUNT as usize);
+    let store = create_store(&chain);
+    let name = list_objects(&store).pop().unwrap();
+    store.fail_reads(&name);
+    let restoration = restore_blocks(&store, &chain, open_empty_disk(&chain));
+    let first_height = restoration.restored_height.unwrap().0 + 1;
+    assert!(name.contains(&format!("{first_height}-")), "{name}");
+    assert_eq!(restoration.unrestored_height, Some(Height(BLOCK_COUNT)));
+}
+
+#[test]
+fn lost_object_is_not_present_although_the_coverage_lists_it() {
+    let chain = create_chain(1, BLOCK_COUNT as usize);
+    let store = create_store(&chain);
+    let name = list_objects(&store).remove(0);
+    store.edit_objects(|it| it.remove(&name));
+    let archive = open_archive(&store, 1, SMALL_LAYOUT).0;
+    let heights = (archive.find_present_heights(&open_empty_disk(&chain).reader, 0)).unwrap();
+    assert!(!heights.contains(&1) && heights.contains(&BLOCK_COUNT));
 }
 
 #[test]

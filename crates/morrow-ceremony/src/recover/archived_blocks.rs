@@ -1,12 +1,12 @@
 //! What a member's archive contributes to a recovery. It outlives a lost disk, and its blocks have receipts.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_node::OpenArchive;
 use morrow_recovery::ArchivedRange;
-use morrow_storage::Opened;
+use morrow_storage::{BlockReader, Opened};
 use morrow_types::{Height, LogPosition, LogVerifier};
 
-pub(super) const ARCHIVE_ADVICE: &str = "cannot read the archive, which may have later blocks than the data directory; repeat this command once it is available. To give up every block that only it has, remove [archive] from the configuration until the generation is installed";
+pub(super) const ARCHIVE_ADVICE: &str = "cannot read the archive, which may have later blocks than the data directory; repeat this command once it is available, or move away a record that stays unreadable. To give up every block that only it has, remove [archive] from the configuration until the generation is installed";
 
 /// Stores the archive's latest blocks. Fails if it lists later ones, unless they end at `abandoned_height`.
 pub(super) fn restore_archived_blocks(
@@ -15,12 +15,19 @@ pub(super) fn restore_archived_blocks(
     verifier: &LogVerifier,
     abandoned_height: Option<Height>,
 ) -> Result<()> {
+    // Such a directory has had more blocks, so an empty store is more likely the wrong one.
+    let (reader, has_consent) = (&storage.reader, abandoned_height.is_some());
+    let has_lost_blocks = reader.get_height() == Height(0) || reader.get_first_height() > Height(1);
+    ensure!(
+        !has_lost_blocks || has_consent || archive.has_any_generation().context(ARCHIVE_ADVICE)?,
+        "the archive has no objects; check its URL, and mount its volume. If it really is empty, pass --abandon-archived-up-to 0"
+    );
     let unknown =
         (archive.list_unknown_generations(&verifier.get_table())).context(ARCHIVE_ADVICE)?;
     let unknown = unknown.into_iter().max_by_key(|it| it.last_height);
     let mut last_height = unknown.map(|it| it.last_height);
     // That generation may have abandoned the blocks that this would restore.
-    if unknown.is_none() || abandoned_height.is_some() {
+    if unknown.is_none() || has_consent {
         let restoration = archive
             .restore_latest_blocks(storage, verifier)
             .context(ARCHIVE_ADVICE)?;
@@ -47,12 +54,13 @@ pub(super) fn restore_archived_blocks(
     )
 }
 
-/// Returns the archived blocks that are not known to be damaged.
+/// Returns the archived blocks. See `Archive::find_present_heights`.
 pub(super) fn list_archived_ranges(
     OpenArchive { archive, .. }: &OpenArchive,
+    blocks: &BlockReader,
+    start_ms: u64,
 ) -> Result<Vec<ArchivedRange>> {
-    archive.load_coverage()?;
-    let ranges = archive.get_intact_heights()?.into_iter();
+    let ranges = archive.find_present_heights(blocks, start_ms)?.into_iter();
     Ok(Vec::from_iter(ranges.map(|heights| {
         let first_height = Height(heights.start);
         let chunk = archive.read_chunk(LogPosition::from_height(first_height));

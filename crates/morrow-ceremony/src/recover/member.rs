@@ -173,13 +173,13 @@ impl RecoveringMember {
         overrides: ApprovalOverrides,
         signer: &AdminSigner,
     ) -> Result<SigningOutcome> {
-        let archived_ranges = self.list_archived_ranges()?;
+        let archived_ranges = self.list_archived_ranges(generation)?;
         let share = self.store.keys.find_share(&generation.configuration);
         let consent = Consent {
             abandoned_height: overrides.abandoned_height,
             share_configuration: share.map(|it| &*it.configuration),
             retention_ms: self.store.config.get_retention_ms(),
-            archived_ranges: &archived_ranges,
+            archived_ranges: archived_ranges.as_deref(),
             allows_missing_blocks: overrides.allows_missing_blocks,
             allows_other_segments: overrides.allows_other_segments,
             sender_indexes: overrides.sender_indexes,
@@ -237,7 +237,10 @@ impl RecoveringMember {
     fn open_archive(&self) -> Result<Option<OpenArchive>> {
         let (config, genesis) = (&self.store.config, &self.store.genesis);
         (config.archive.as_ref())
-            .map(|it| OpenArchive::open(it, genesis, config.sealing.as_ref()))
+            .map(|it| {
+                OpenArchive::check_mount(it, &config.data_directory)?;
+                OpenArchive::open(it, genesis, config.sealing.as_ref())
+            })
             .transpose()
     }
 
@@ -260,16 +263,19 @@ impl RecoveringMember {
     }
 
     /// Reads the archive only if the data directory lacks blocks.
-    fn list_archived_ranges(&self) -> Result<Vec<ArchivedRange>> {
+    fn list_archived_ranges(&self, generation: &Generation) -> Result<Option<Vec<ArchivedRange>>> {
         let Some(archive) = self.open_archive().context(ARCHIVE_ADVICE)? else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let validator = self.open_validator()?;
         let reader = validator.get_reader();
         if reader.get_missing().is_empty() && reader.get_first_height() == Height(1) {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        list_archived_ranges(&archive).context(ARCHIVE_ADVICE)
+        let kept_ms = generation.get_kept_header().map_or(0, |it| it.timestamp_ms);
+        let start_ms =
+            (self.store.config.get_retention_ms()).map_or(0, |it| kept_ms.saturating_sub(it));
+        (list_archived_ranges(&archive, reader, start_ms).map(Some)).context(ARCHIVE_ADVICE)
     }
 
     fn open_validator(&self) -> Result<StoppedValidator<'_>> {

@@ -21,6 +21,7 @@ use morrow_types::{Genesis, Height};
 use tokio::sync::SetOnce;
 
 pub use self::config::{ArchiveConfig, ArchiveUrl};
+use self::mount_guard::MountGuard;
 pub use self::peer_server::HistoryServer;
 pub use self::peer_source::{HistoryInbox, PeerSources};
 pub use self::remote::RemoteStore;
@@ -67,6 +68,12 @@ impl OpenArchive {
     ) -> Result<Self> {
         let store = RemoteStore::new(&config.url)?.with_mount_guard(data_directory);
         Self::from_store(store, config, genesis, sealing)
+    }
+
+    /// Fails if a `file` archive is empty, although the node of `data_directory` has uploaded to it.
+    pub fn check_mount(config: &ArchiveConfig, data_directory: &Path) -> Result<()> {
+        let guard = (config.url.to_directory()).map(|it| MountGuard::new(it, data_directory));
+        Ok(guard.map_or(Ok(()), |it| it.check_directory())?)
     }
 
     fn from_store(

@@ -134,7 +134,11 @@ fn prepare_members(
     options: PrepareOptions,
 ) -> Result<Vec<MemberReport>> {
     let prepare = |member: &RecoveringMember| {
-        let mut options = options;
+        let mut options = PrepareOptions {
+            // A development network may not have uploaded an object yet.
+            abandoned_archive_height: Some(Height(0)),
+            ..options
+        };
         member.prepare(channel, options).or_else(|error| {
             // The member has missed the previous generation, and its start would do the same.
             let Some(RecoveryError::UnacceptedGeneration { voted_height, .. }) =

@@ -426,3 +426,17 @@ fn known_issue_generation_voids_the_receipts_of_the_other_side_of_a_fork() {
         "known issue: the receipt verifies, although the log lacks its transfer"
     );
 }
+
+#[test]
+fn prepare_does_not_take_an_empty_mount_point_for_the_archive() {
+    let network = TestNetwork::initialize(&[]);
+    network.run_script(r#"mkdir -m 700 store; printf '\n[archive]\nurl = "file://%s/store"\n' "$PWD" >> validator-0/config.toml"#);
+    network.assert_step_failure("prepare", 0, "the archive has no objects");
+    network.run_steps("prepare --abandon-archived-up-to 0", 0..1);
+    network.run_script(r#"printf %s "$PWD/store" > validator-0/data/archive-directory"#);
+    network.assert_step_failure(
+        "prepare --abandon-archived-up-to 0",
+        0,
+        "has uploaded to it",
+    );
+}
