@@ -30,6 +30,12 @@ would make an unusable server ready again. The operator ends the exposure by rem
 No handshake changes readiness any more, because an outsider could take a working server out of its load balancer. The refusal is logged instead, beside the alert on expiry.
 The price is that a server whose needed issuer expires in place stays ready, after 14 days of alerts.
 
+## Third fix
+
+A model showed that price on real processes again. A validator does know what its clients trust if its member's record names authorities. It is now unready when every path from its chain to those has an expired issuer. That needs no handshake, so no outsider can cause it.
+
+**It stays open for a validator without such a record, an observer and a gateway.** Treating the expired direct issuer as needed was rejected: an unneeded cross-signature of a root that has issued the server's certificate looks the same.
+
 ## Tests
 
-`reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_is_logged` and `anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires`.
+`expired_issuer_ends_readiness_if_the_own_record_names_only_its_root`, `reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_is_logged` and `anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires`.

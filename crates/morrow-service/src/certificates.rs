@@ -45,7 +45,7 @@ pub struct CertificateFile {
 /// The state of the API's certificates at one time.
 #[derive(PartialEq, Eq)]
 pub struct CertificateReport {
-    /// Whether the server's own certificate is within its validity period.
+    /// Whether the server's own certificate, and each issuer that is known to be needed, is within its validity period.
     pub is_server_valid: bool,
     /// Whether the server's own certificate is an authority's, which a rustls client refuses.
     pub is_server_authority: bool,
@@ -192,6 +192,24 @@ impl CertificateFile {
             .count()
     }
 
+    /// Returns whether this server chain leads to one of `anchors` through certificates that `is_usable` accepts.
+    fn reaches_anchor(
+        &self,
+        anchors: &[Certificate],
+        is_usable: impl Fn(&Certificate) -> bool,
+    ) -> bool {
+        let mut issuers = Vec::from_iter(self.certificates[1..].iter().filter(|it| is_usable(it)));
+        let mut pending = vec![&self.certificates[0]];
+        while let Some(certificate) = pending.pop() {
+            if (anchors.iter()).any(|it| it.der == certificate.der || certificate.is_issued_by(it))
+            {
+                return true;
+            }
+            pending.extend(issuers.extract_if(.., |it| certificate.is_issued_by(it)));
+        }
+        false
+    }
+
     /// Fails if this server chain brings a new certificate that is outside its validity period.
     /// Those of `current` always pass, so that their expiry never blocks the removal of a client.
     pub fn check_renewal(&self, current: Option<&Self>) -> Result<()> {
@@ -285,6 +303,15 @@ impl CertificateReport {
             }
         }
         report
+    }
+
+    /// Marks the server as invalid if every path from its chain to `anchors`, which its clients trust,
+    /// has an issuer that is outside its validity period.
+    pub fn check_issuers(&mut self, server: &TlsServer, anchors: &[Certificate]) {
+        let (chain, now) = (&server.chain, UnixTime::now());
+        self.is_server_valid &= chain.count_invalid_certificates() == 0
+            || chain.reaches_anchor(anchors, |it| it.is_valid(now))
+            || !chain.reaches_anchor(anchors, |_| true);
     }
 
     /// Adds the client certificates of a member record. Each counts alone, because a client can still

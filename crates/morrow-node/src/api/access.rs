@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_service::certificates::{Certificate, CertificateReport};
-use morrow_types::{KeyOrigin, MemberId};
+use morrow_types::{KeyOrigin, MemberId, MemberRecord};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -66,6 +66,8 @@ pub struct Authenticator {
     /// Held while the policy is replaced, so that a reload loses no record.
     member_clients: Arc<Mutex<MemberClients>>,
     loaded_config: Arc<Mutex<ApiConfig>>,
+    /// The trust anchors in the own member's record.
+    own_authorities: Arc<Mutex<Vec<Certificate>>>,
     /// `None` for an observer.
     own_member: Option<MemberId>,
 }
@@ -147,6 +149,7 @@ impl Authenticator {
             key_origin,
             member_clients: Arc::default(),
             loaded_config: Arc::new(Mutex::new(config.clone())),
+            own_authorities: Arc::default(),
             own_member: None,
         })
     }
@@ -174,6 +177,18 @@ impl Authenticator {
         }
     }
 
+    /// Takes the authorities that clients trust from the record that `find_record` returns for the own member.
+    pub fn update_own_authorities(
+        &self,
+        find_record: impl FnOnce(MemberId) -> Option<MemberRecord>,
+    ) {
+        let api = self.own_member.and_then(find_record).and_then(|it| it.api);
+        let authorities = api.iter().flat_map(|it| &it.ca_certificates);
+        *self.own_authorities.lock() = authorities
+            .filter_map(|der| Certificate::from_der(der).ok())
+            .collect();
+    }
+
     /// Returns whether the client at `client_index` belongs to `member`. Without TLS, every client
     /// is on the validator's own machine, and does.
     pub fn is_client_of(&self, client_index: usize, member: MemberId) -> bool {
@@ -184,7 +199,11 @@ impl Authenticator {
     /// Covers the own member's record even without TLS, because other validators admit its clients.
     pub fn check_certificates(&self) -> CertificateReport {
         let mut report = match self.get_policy().get_tls_settings() {
-            Some(settings) => settings.check_certificates(),
+            Some(settings) => {
+                let mut report = settings.check_certificates();
+                report.check_issuers(&settings.server, &self.own_authorities.lock());
+                report
+            }
             None => CertificateReport::new(None, std::iter::empty()),
         };
         let member_clients = self.member_clients.lock();

@@ -47,6 +47,8 @@ impl RecordApplier {
             );
         }
         if has_new_record || !previous.is_empty() {
+            (self.authenticator)
+                .update_own_authorities(|id| self.records.get(&id)?.document.decode_body().ok());
             let records = self.records.iter().filter(|(_, it)| !it.clients.is_empty());
             self.authenticator
                 .set_member_clients(records.map(|(id, it)| (*id, it.clients.clone())).collect());

@@ -298,6 +298,30 @@ async fn check_expired_issuer(refuse_chain: impl AsyncFn(&TestNetwork, &Connecto
     tls.network.wait_until_ready(0);
 }
 
+#[test]
+fn expired_issuer_ends_readiness_if_the_own_record_names_only_its_root() {
+    let mut tls = TlsNetwork::initialize();
+    tls.network.write_file("root.pem", tls.authority.pem());
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    parameters.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let key = rcgen::KeyPair::generate().unwrap();
+    tls.authority = rcgen::CertifiedIssuer::signed_by(parameters, key, &tls.authority).unwrap();
+    tls.network.write_file("issuer.pem", tls.authority.pem());
+    tls.write_server_certificate(SystemTime::now() + YEAR);
+    let network = &mut tls.network;
+    network.run_script("cat issuer.pem >> validator-0/api.pem");
+    network.start_validators(0..VALIDATOR_COUNT);
+    for (authority, expected) in [("root.pem", 0.0), ("issuer.pem", 1.0)] {
+        network.read_output(&format!(
+            "member publish --directory . --config validator-0/config.toml --address {} --api-url https://{} --ca-certificate {authority}",
+            network.get_address(0, 0),
+            network.get_address(0, 1)
+        ));
+        network.wait_for_metric(0, "morrow_ready", expected);
+    }
+}
+
 #[tokio::test]
 async fn anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires() {
     let tls = TlsNetwork::initialize();
