@@ -274,11 +274,14 @@ impl<'a> PendingChange<'a> {
             .read_documents(|set| set.list_progress(self.digest));
         let (missing_approvals, configuration) =
             (self.list_missing_approvals(), self.find_configuration());
-        let is_ready = |member: &EpochMember| {
-            (progress.get(&member.id).and_then(|it| it.readiness))
-                .is_some_and(|it| configuration.is_none_or(|expected| expected == it.configuration))
-        };
-        let unready = Vec::from_iter(next.members.iter().filter(|it| !is_ready(it)));
+        let unready_ids = self
+            .documents
+            .read_documents(|set| set.list_unready_members(self.digest));
+        let unready = Vec::from_iter(
+            unready_ids
+                .into_iter()
+                .filter_map(|id| next.find_member(id)),
+        );
         let unprepared = configuration
             .map(|it| query_unprepared_members(self.documents.network, next, it))
             .transpose()?

@@ -1,6 +1,7 @@
 //! Replicates signed documents among validators: member records, and the steps of changes.
 //! The machine never sees them.
 
+mod change_summary;
 mod own_record;
 mod record_poll;
 mod records;
@@ -11,6 +12,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::change_summary::ChangeSummary;
 pub(crate) use self::own_record::OwnRecordCopy;
 pub(crate) use self::records::RecordApplier;
 pub use self::records::{

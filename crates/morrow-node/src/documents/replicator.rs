@@ -13,7 +13,9 @@ use morrow_types::{
 };
 use rand::seq::IteratorRandom;
 
-use super::{DocumentScope, DocumentSet, DocumentStore, OwnRecordCopy, RecordApplier};
+use super::{
+    ChangeSummary, DocumentScope, DocumentSet, DocumentStore, OwnRecordCopy, RecordApplier,
+};
 use crate::lock::Mutex;
 use crate::membership::Membership;
 use crate::peer::{Destination, MeshHandle};
@@ -218,6 +220,7 @@ impl Replicator {
                 (self.update_count, self.summary) = (set.get_update_count(), set.compute_summary());
                 self.active_until = Instant::now() + ACTIVE_PERIOD;
                 self.applier.apply_records(set);
+                (self.store).set_approved_changes(ChangeSummary::list_approved(set));
             }
         });
     }

@@ -484,6 +484,20 @@ impl DocumentSet {
         )
     }
 
+    /// Returns the next members that have signed no readiness for the configuration of the others.
+    pub fn list_unready_members(&self, digest: Digest) -> Vec<MemberId> {
+        let Some(next) = self.changes.get(&digest).map(|it| &it.proposal.change) else {
+            return Vec::new();
+        };
+        let progress = self.list_progress(digest);
+        let configuration = self.find_next_configuration(next.epoch, digest);
+        let is_ready = |id: &MemberId| {
+            (progress.get(id).and_then(|it| it.readiness))
+                .is_some_and(|it| configuration.is_none_or(|expected| expected == it.configuration))
+        };
+        next.iter_member_ids().filter(|id| !is_ready(id)).collect()
+    }
+
     fn iter_permitted_entries(&self) -> impl Iterator<Item = &Entry> {
         self.entries
             .values()

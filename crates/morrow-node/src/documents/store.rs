@@ -11,7 +11,7 @@ use morrow_storage::create_directory;
 use morrow_types::{Document, DocumentError, DocumentKey, Topic, encode};
 
 use super::record_poll::RecordPoll;
-use super::{DocumentScope, DocumentSet};
+use super::{ChangeSummary, DocumentScope, DocumentSet};
 use crate::lock::Mutex;
 
 const DIRECTORY_NAME: &str = "documents";
@@ -20,6 +20,8 @@ pub struct DocumentStore {
     directory: PathBuf,
     set: Mutex<DocumentSet>,
     record_poll: Mutex<RecordPoll>,
+    /// Apart from `set`, whose lock a stalled disk can hold.
+    approved_changes: Mutex<Vec<ChangeSummary>>,
 }
 
 impl DocumentStore {
@@ -49,6 +51,7 @@ impl DocumentStore {
             directory,
             set: Mutex::new(set),
             record_poll: Mutex::new(RecordPoll::new()),
+            approved_changes: Mutex::default(),
         }
     }
 
@@ -59,6 +62,15 @@ impl DocumentStore {
 
     pub fn update_record_poll<T>(&self, update: impl FnOnce(&mut RecordPoll) -> T) -> T {
         update(&mut self.record_poll.lock())
+    }
+
+    /// Returns the pending changes as of the replicator's last step. It never waits for the disk.
+    pub fn list_approved_changes(&self) -> Vec<ChangeSummary> {
+        self.approved_changes.lock().clone()
+    }
+
+    pub(super) fn set_approved_changes(&self, changes: Vec<ChangeSummary>) {
+        *self.approved_changes.lock() = changes;
     }
 
     pub fn set_scope(&self, scope: DocumentScope) {

@@ -9,6 +9,7 @@ use prometheus::{Gauge, Histogram, IntCounterVec, IntGaugeVec, Opts, TextEncoder
 use serde_json::{Value, json};
 
 use crate::cpu_time::read_steal_time;
+use crate::documents::{ChangeSummary, DocumentStore};
 use crate::keyring::FileKeyring;
 use crate::metrics::Metrics;
 use crate::peer::Registry;
@@ -27,6 +28,7 @@ pub struct Reporter {
     pub metrics: Arc<Metrics>,
     pub reader: Reader,
     pub releases: ReleaseReports,
+    pub documents: Arc<DocumentStore>,
 }
 
 impl Reporter {
@@ -100,6 +102,7 @@ impl Reporter {
             "steal_ms": read_steal_time().map(|time| time.as_millis() as u64),
             "disk_free_bytes": self.metrics.disk_free_bytes.get(),
             "members": members.collect::<Vec<_>>(),
+            "unsubmitted_changes": self.list_unsubmitted_changes(&snapshot.status),
             "status_age_ms": snapshot.created_at.elapsed().as_millis() as u64,
             "status": snapshot.status,
         })
@@ -130,6 +133,15 @@ impl Reporter {
         TextEncoder::new().encode_to_string(&families)
     }
 
+    /// Returns the approved changes that wait for a key ceremony or for a member's readiness.
+    fn list_unsubmitted_changes(&self, status: &Status) -> Vec<ChangeSummary> {
+        let mut changes = self.documents.list_approved_changes();
+        changes.retain(|change| {
+            (status.packages.iter()).all(|it| Some(it.digest) != change.configuration)
+        });
+        changes
+    }
+
     /// Votes say nothing while blocks are recent, the network is ahead, or the fault is local.
     /// A follower receives none.
     fn describe_stall(&self, snapshot: &Snapshot) -> Option<String> {
@@ -147,8 +159,9 @@ impl Reporter {
         let status: &Status = &snapshot.status;
         let duplicate_instances = status.members.iter().filter(|id| self.registry.has_duplicate_instance(**id));
         let is_member = status.members.contains(&status.index);
-        let activation_ms = status.packages.iter().map(|package| package.activation_ms).min();
-        let unprepared_count = status.packages.iter().map(|package| package.unprepared.len()).min();
+        let changes = self.list_unsubmitted_changes(status);
+        let activation_ms = status.packages.iter().map(|package| package.activation_ms).chain(changes.iter().map(|it| it.activation_ms)).min();
+        let unprepared_count = status.packages.iter().map(|package| package.unprepared.len()).chain(changes.iter().map(|it| it.unready.len())).min();
         let lane_bytes: usize = status.peers.iter().map(|peer| peer.lane_pending_bytes).sum();
         let block_age = snapshot.get_block_age().map_or(f64::INFINITY, |age| age.as_secs_f64());
         vec![
@@ -193,7 +206,7 @@ impl Reporter {
             ("member", "1 if the current epoch lists this validator.", is_member.into()),
             ("missing_share", "1 if the current epoch lists this validator, and no key file holds its share.", (status.participation == Participation::MissingShare).into()),
             ("unconfirmed_members", "Members that have sent no message of the current epoch in this run.", status.unconfirmed_members.len() as f64),
-            ("pending_changes", "Approved changes that could end the current epoch.", status.packages.len() as f64),
+            ("pending_changes", "Approved changes that could end the current epoch.", (status.packages.len() + changes.len()) as f64),
             ("change_activation_timestamp_seconds", "The earliest activation time of a pending change.", activation_ms.map_or(f64::INFINITY, |time| time as f64 / 1000.0)),
             ("unprepared_members", "Next members that a pending change waits for.", unprepared_count.unwrap_or(0) as f64),
             ("retired_keys", "1 if a secret of an earlier sharing is not yet erased.", self.keyring.has_retired_keys().into()),

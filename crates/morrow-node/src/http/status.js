@@ -145,6 +145,8 @@ function renderDiagnosis(report, diagnosis) {
       && `Members not seen in epoch ${report.status.epoch}: ${report.status.unconfirmed_members.join(", ")}. `
       + `Each should start with --min-epoch ${report.status.epoch}.`,
     ...report.status.packages.map((change) => describeChange(change, report)),
+    ...report.unsubmitted_changes.map((change) => `The approved change ${change.digest} waits for the readiness of these members: `
+      + `${change.unready.join(", ") || "none"}. "morrow reconfigure status" says why.`),
   ];
   setContent("notices", notices.filter(Boolean).map((text) => createElement("li", text)));
 }

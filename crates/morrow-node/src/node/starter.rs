@@ -115,7 +115,13 @@ impl Starter<'_> {
             monitor: Default::default(),
             damage_report_count: Arc::default(),
         };
-        self.spawn_http(listeners.http, snapshot.clone(), registry, reader.clone());
+        self.spawn_http(
+            listeners.http,
+            snapshot.clone(),
+            registry,
+            reader.clone(),
+            document_store.clone(),
+        );
         let cell = snapshot.clone();
         let set_stalled = move |is_stalled| cell.set_read_stalled(is_stalled);
         tokio::spawn(reader.monitor.clone().report_stalls(set_stalled));
@@ -239,8 +245,10 @@ impl Starter<'_> {
         snapshot: SnapshotCell,
         registry: Arc<Registry>,
         reader: Reader,
+        documents: Arc<DocumentStore>,
     ) {
         let reporter = Reporter {
+            documents,
             releases: self.setup.releases.clone(),
             reader,
             genesis: self.setup.genesis.clone(),

@@ -174,6 +174,16 @@ fn new_admin_key_must_sign_the_member_record_before_the_handover() {
     network.approve_digest(0..4, &format!("{digest} --confirm {code}"));
     network.wait_for_log(1, "the next admin key has signed no member record");
     network.wait_until_unready(json!([1]));
+    network.wait_for_metric(0, "morrow_unprepared_members", 1.0);
+    assert_eq!(network.get_metric(0, "morrow_pending_changes"), 1.0);
+    assert!(
+        network
+            .get_metric(0, "morrow_change_activation_timestamp_seconds")
+            .is_finite()
+    );
+    let report: Value =
+        serde_json::from_str(&network.get_http(0, "/status.json").unwrap().1).unwrap();
+    assert_eq!(report["unsubmitted_changes"][0]["unready"], json!([1]));
     network.read_output(&format!("{publish} --next-admin-key"));
     network.wait_for_durable_epoch(1);
     assert_eq!(
