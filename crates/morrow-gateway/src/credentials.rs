@@ -49,6 +49,7 @@ impl Token {
 }
 
 /// Credentials that are strong enough for the address that they protect.
+#[derive(Clone)]
 pub struct Credentials {
     token: Token,
     metrics_token: Option<Token>,

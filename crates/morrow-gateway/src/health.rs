@@ -82,11 +82,11 @@ async fn monitor_nodes(gateway: &Gateway) {
         &connectors,
         (client.get_network(), client.get_verifier()),
         || gateway.get_followed_epoch().unwrap_or(0),
-        |survey| {
-            if let Some(problem) = survey.describe_missing_quorum(client.get_network()) {
+        |survey, is_warning_due| {
+            if let Some(problem) = survey.describe_missing_quorum(client.get_network()).filter(|_| is_warning_due) {
                 tracing::warn!("{problem}; lookups of unpaid references get 503 until you update it and send SIGHUP");
             }
-            gateway.metrics.record_survey(&survey);
+            gateway.metrics.record_survey(survey);
         },
     )
     .await;

@@ -107,7 +107,13 @@ impl Server {
             Ok(settings)
         });
         previous.metrics.reload_failed.set(settings.is_err().into());
-        let settings = settings?;
+        self.replace_settings(settings?);
+        Ok(())
+    }
+
+    /// Applies `settings`, and leaves the result of the latest reload in the metrics.
+    pub fn replace_settings(&self, settings: Settings) {
+        let previous = self.get_gateway();
         self.0.send_replace(Arc::new(Gateway {
             client: settings.client,
             payer: settings.payer,
@@ -118,7 +124,11 @@ impl Server {
             shutdown: previous.shutdown.clone(),
             is_blocked_by_server_user: true.into(),
         }));
-        Ok(())
+    }
+
+    /// Returns the credentials that are in use.
+    pub fn get_credentials(&self) -> Credentials {
+        self.get_gateway().credentials.clone()
     }
 
     /// Returns the client that is in use.

@@ -112,7 +112,7 @@ impl Observer {
         loop {
             let (sources, genesis) = (self.get_sources(), (&self.network, &*self.verifier as _));
             tokio::select! {
-                _ = NodeSurvey::monitor_nodes(&sources, genesis, get_epoch, drop) => {}
+                _ = NodeSurvey::monitor_nodes(&sources, genesis, get_epoch, |_, _| {}) => {}
                 _ = changes.changed() => {}
             }
         }

@@ -12,7 +12,7 @@ use crate::decimal::find_iso_currency;
 use crate::{Payment, format_amount};
 
 /// What a key may pay. The default is any amount above 0 of a current ISO 4217 currency, to any receiver.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct PaymentPolicy {
     receivers: Option<HashSet<PublicKey>>,
     max_amounts: BTreeMap<Currency, u64>,

@@ -59,6 +59,15 @@ pub async fn wait_for_closed_input() {
 /// SIGHUP, which asks a service to read its credentials and addresses again.
 pub struct ReloadSignal(Signal);
 
+/// What a reload may apply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReloadScope {
+    /// Every file, because the operator has sent SIGHUP.
+    Files,
+    /// Only the members. Other banks cause this, so it must read no file that an operator may have staged.
+    Members,
+}
+
 impl ReloadSignal {
     /// SIGHUP no longer kills the process after this call, so a service makes it before any slow
     /// step of its start.
@@ -70,30 +79,37 @@ impl ReloadSignal {
     /// Runs `reload` on a thread of its own after each SIGHUP, and logs its result. It must change
     /// nothing if it fails.
     pub async fn handle_reloads(self, reload: impl Fn() -> Result<()> + Send + Sync + 'static) {
-        self.handle_requests(Arc::default(), reload).await;
+        self.handle_requests(Arc::default(), move |_| reload())
+            .await;
     }
 
-    /// Like [`Self::handle_reloads`], and also after each notification of `requests`.
+    /// Like [`Self::handle_reloads`], and also after each change of members that `requests` notifies.
     pub async fn handle_requests(
         mut self,
         requests: Arc<Notify>,
-        reload: impl Fn() -> Result<()> + Send + Sync + 'static,
+        reload: impl Fn(ReloadScope) -> Result<()> + Send + Sync + 'static,
     ) {
         let reload = Arc::new(reload);
         loop {
-            tokio::select! {
-                Some(()) = self.0.recv() => tracing::info!("received SIGHUP"),
-                () = requests.notified() => {}
-            }
+            let scope = tokio::select! {
+                Some(()) = self.0.recv() => {
+                    tracing::info!("received SIGHUP");
+                    ReloadScope::Files
+                }
+                () = requests.notified() => ReloadScope::Members,
+            };
             let reload = reload.clone();
             let ((sender, result), runtime) = (oneshot::channel(), Handle::current());
             // Dropping a runtime waits for its blocking pool, so there a read that hangs would keep
             // the service from stopping.
             std::thread::spawn(move || {
                 let _runtime_guard = runtime.enter();
-                sender.send(reload())
+                sender.send(reload(scope))
             });
             match result.await.context("the reload has stopped").flatten() {
+                Ok(()) if scope == ReloadScope::Members => {
+                    tracing::info!("the new members are in use")
+                }
                 Ok(()) => tracing::info!("configuration reloaded"),
                 Err(error) => tracing::error!(
                     error = format!("{error:#}"),

@@ -48,6 +48,9 @@ struct State {
     /// The epoch in which each source's records were read, and their digest.
     digests: BTreeMap<Option<MemberId>, (u64, Vec<u8>)>,
     sources: Vec<Connector>,
+    /// The entries of the latest node list, and the certificate for the addresses in records.
+    listed: Vec<Connector>,
+    identity: Option<Identity>,
 }
 
 impl NodeDiscovery {
@@ -105,6 +108,16 @@ impl NodeDiscovery {
         if self.cache.get().is_none() {
             state.warn_of_outdated_entries(&list.nodes[1..]);
         }
+        (state.listed, state.identity) = (listed, identity);
+        drop(state);
+        Ok(self.update_connectors())
+    }
+
+    /// Like [`Self::create_connectors`] with the list and the credentials of its last call, so it reads
+    /// no file. Panics unless that list had `member_records`.
+    pub fn update_connectors(&self) -> Vec<Connector> {
+        let mut state = self.lock_state();
+        let (listed, identity) = (state.listed.clone(), state.identity.clone());
         let mut members =
             BTreeMap::from_iter(listed.iter().map(|it| (it.listed_member, it.clone())));
         for connector in state.list_published_connectors(&identity) {
@@ -119,7 +132,7 @@ impl NodeDiscovery {
         members.retain(|member, _| !self.has_departed(*member));
         state.sources =
             Vec::from_iter([listed[0].clone()].into_iter().chain(members.into_values()));
-        Ok(state.sources.clone())
+        state.sources.clone()
     }
 
     /// Notifies one waiter whenever [`Self::create_connectors`] may return other members.

@@ -14,8 +14,10 @@ use super::Connector;
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A survey opens a connection to every node, so it is repeated rarely while the epoch stays.
-const SURVEY_INTERVAL: Duration = Duration::from_secs(300);
+/// A survey opens a connection to every node, as often as a client's check of the group key does.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
+/// How often a warning is repeated while the result stays the same.
+const WARNING_INTERVAL: Duration = Duration::from_secs(300);
 /// The time to the next survey after one that found no current node, or missed a known epoch.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -45,12 +47,23 @@ impl NodeSurvey {
         connectors: &[Connector],
         genesis: Option<(&Network, &LogVerifier)>,
     ) -> Self {
+        Self::query_nodes_after(connectors, genesis, None).await
+    }
+
+    /// Downloads no handover of an epoch up to that of `known`, which an earlier survey has verified.
+    async fn query_nodes_after(
+        connectors: &[Connector],
+        genesis: Option<(&Network, &LogVerifier)>,
+        known: Option<Arc<Configuration>>,
+    ) -> Self {
+        let known_epoch = known.as_ref().map_or(0, |it| it.change.epoch);
         let queries = connectors.iter().map(|connector| async move {
-            (timeout(NODE_TIMEOUT, query_node(connector, genesis)).await).ok()?
+            (timeout(NODE_TIMEOUT, query_node(connector, genesis, known_epoch)).await).ok()?
         });
         let answers = join_all(queries).await;
         let configuration = (answers.iter().flatten())
             .filter_map(|(_, configuration)| configuration.clone())
+            .chain(known)
             .max_by_key(|configuration| configuration.change.epoch);
         let mut survey = Self {
             configuration,
@@ -66,18 +79,29 @@ impl NodeSurvey {
         survey
     }
 
-    /// Surveys `connectors` now, whenever `get_epoch` rises, and every five minutes. Logs a warning
-    /// for a list that needs an update, and passes each survey to `handle_survey`.
+    /// Surveys `connectors` now, whenever `get_epoch` rises, and every 30 s. Logs a warning
+    /// for a list that needs an update. Passes each survey to `handle_survey`, with whether warnings are due.
     pub async fn monitor_nodes(
         connectors: &[Connector],
         genesis: (&Network, &LogVerifier),
         get_epoch: impl Fn() -> u64,
-        mut handle_survey: impl FnMut(Self),
+        mut handle_survey: impl FnMut(&Self, bool),
     ) -> Infallible {
+        let (mut configuration, mut logged, mut logged_at) = (None, None, Instant::now());
         loop {
             let epoch = get_epoch();
-            let survey = Self::query_nodes(connectors, Some(genesis)).await;
-            if let Some(problem) = survey.describe_problem() {
+            let survey = Self::query_nodes_after(connectors, Some(genesis), configuration).await;
+            let result = (
+                survey.describe_problem(),
+                survey.listed_member_count,
+                survey.get_epoch(),
+            );
+            let is_warning_due =
+                logged.as_ref() != Some(&result) || logged_at.elapsed() >= WARNING_INTERVAL;
+            if is_warning_due {
+                (logged, logged_at) = (Some(result), Instant::now());
+            }
+            if let Some(problem) = survey.describe_problem().filter(|_| is_warning_due) {
                 tracing::warn!("{problem}; update the node list and send SIGHUP");
             }
             let is_complete = !survey.current.is_empty() && survey.get_epoch() >= epoch;
@@ -86,7 +110,8 @@ impl NodeSurvey {
             } else {
                 RETRY_INTERVAL
             };
-            handle_survey(survey);
+            handle_survey(&survey, is_warning_due);
+            configuration = survey.configuration;
             let deadline = Instant::now() + interval;
             while get_epoch() <= epoch && Instant::now() < deadline {
                 sleep(EPOCH_POLL_INTERVAL).await;
@@ -173,11 +198,12 @@ impl NodeSurvey {
 async fn query_node(
     connector: &Connector,
     genesis: Option<(&Network, &LogVerifier)>,
+    known_epoch: u64,
 ) -> Option<(GetStatusResponse, Option<Arc<Configuration>>)> {
     let status = connector.get_status().await.ok()?;
     let handover = match genesis {
         Some((network, _)) if status.network_id[..] != network.id.0 => return None,
-        Some((network, verifier)) if status.epoch > 0 => {
+        Some((network, verifier)) if status.epoch > known_epoch => {
             connector.get_handover(None, network, verifier).await.ok()?
         }
         _ => None,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -68,6 +69,8 @@ pub struct ConnectionArguments {
     /// Outlives a reload, so that the members stay known while every listed node is down.
     #[arg(skip)]
     discovery: OnceLock<Arc<NodeDiscovery>>,
+    #[arg(skip)]
+    uses_records: AtomicBool,
 }
 
 /// The context of the error that follows valid files if every `--node` has failed.
@@ -258,10 +261,19 @@ impl ConnectionArguments {
     /// Like [`NodeArguments::get_connectors`], with the member records if the list asks for them.
     pub async fn discover_connectors(&self) -> Result<Vec<Connector>> {
         let list = self.nodes.list_nodes()?;
-        if list.member_records.is_none() {
-            return self.nodes.get_connectors();
-        }
-        Ok(self.get_discovery()?.create_connectors(&list).await?)
+        let connectors = match list.member_records {
+            Some(_) => self.get_discovery()?.create_connectors(&list).await?,
+            None => self.nodes.get_connectors()?,
+        };
+        (self.uses_records).store(list.member_records.is_some(), Ordering::Relaxed);
+        Ok(connectors)
+    }
+
+    /// Returns the connectors for the current members, without reading a file, or `None` if the node
+    /// list that was loaded last has no `member_records`.
+    pub fn update_connectors(&self) -> Option<Vec<Connector>> {
+        let discovery = self.discovery.get()?;
+        (self.uses_records.load(Ordering::Relaxed)).then(|| discovery.update_connectors())
     }
 
     /// Builds a client whose preferred validator is the one that the flags name first.
@@ -287,7 +299,7 @@ pub fn load_network(path: &Path) -> Result<(Network, Arc<LogVerifier>)> {
 }
 
 /// A development network serves every local user, so its clients accept any user's server.
-fn configure_client(
+pub fn configure_client(
     (genesis, verifier): (Genesis, LogVerifier),
     config: &mut ClientConfig,
 ) -> (Network, Arc<LogVerifier>) {

@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,13 +12,13 @@ use morrow_payments::{MIN_REFERENCE_WINDOW, PayerConfig, StoredReceipts};
 use morrow_service::dependencies::{Unavailable, retry_while_unavailable};
 use morrow_service::logging::{run_with_log_queue, schedule_exit};
 use morrow_service::read_secret_file;
-use morrow_service::signals::{ReloadSignal, run_interruptible_start};
+use morrow_service::signals::{ReloadScope, ReloadSignal, run_interruptible_start};
 use morrow_service::sockets::bind_listener;
 use morrow_types::MemberId;
 use tokio::runtime::Handle;
 
 use crate::client::account::{AccountArguments, apply_cutover};
-use crate::client::connection::{ConnectionArguments, NoNodeAnswers};
+use crate::client::connection::{ConnectionArguments, NoNodeAnswers, configure_client};
 use crate::client::policy::PolicyArguments;
 use crate::client::run_async;
 use crate::output::UsageError;
@@ -124,7 +125,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
         credentials,
     };
     let policy = arguments.policy.load_policy()?;
-    let server = Server::new(create_settings(client, credentials, policy), limits)?;
+    let server = Server::new(create_settings(client, credentials, policy.clone()), limits)?;
     let bind = async || bind_listener("--listen", arguments.listen);
     let start_service = async {
         let listener = retry_while_unavailable(bind).await?;
@@ -141,7 +142,11 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
 
     let member_changes = arguments.connection.get_discovery()?.get_member_changes();
-    let load_settings = move |previous_client: Client, node_error: &mut Option<anyhow::Error>| {
+    let mut client_config = arguments.create_client_config();
+    configure_client(arguments.connection.load_genesis()?, &mut client_config);
+    let reload_files = move |arguments: &Arguments,
+                             previous_client: Client,
+                             node_error: &mut Option<anyhow::Error>| {
         Handle::current().block_on(apply_cutover(&arguments.account.read_key()?, &state_file))?;
         let credentials = arguments.load_credentials()?;
         let client = match Handle::current().block_on(arguments.connect_client()) {
@@ -162,16 +167,33 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             client.get_network().generation == network.generation,
             "genesis has another generation, which needs a restart of the gateway"
         );
-        Ok(create_settings(
-            client,
-            credentials,
-            arguments.policy.load_policy()?,
-        ))
+        Ok((client, credentials, arguments.policy.load_policy()?))
     };
-    let reloaded = server.clone();
-    tokio::spawn(reload_signal.handle_requests(member_changes, move || {
-        let mut node_error = None;
-        reloaded.apply_reload(load_settings(reloaded.get_client(), &mut node_error))?;
+    let (reloaded, loaded_policy) = (server.clone(), Mutex::new(policy));
+    tokio::spawn(reload_signal.handle_requests(member_changes, move |scope| {
+        let mut loaded_policy = loaded_policy.lock().unwrap_or_else(PoisonError::into_inner);
+        let previous_client = reloaded.get_client();
+        if scope == ReloadScope::Members {
+            if let Some(connectors) = arguments.connection.update_connectors() {
+                let verifier = previous_client.get_verifier().clone();
+                let client =
+                    Client::from_members(network, verifier, connectors, client_config.clone())?;
+                let credentials = reloaded.get_credentials();
+                reloaded.replace_settings(create_settings(
+                    client,
+                    credentials,
+                    loaded_policy.clone(),
+                ));
+            }
+            return Ok(());
+        }
+        let (mut node_error, mut next_policy) = (None, loaded_policy.clone());
+        let result = reload_files(&arguments, previous_client, &mut node_error);
+        reloaded.apply_reload(result.map(|(client, credentials, policy)| {
+            next_policy.clone_from(&policy);
+            create_settings(client, credentials, policy)
+        }))?;
+        *loaded_policy = next_policy;
         if let Some(error) = node_error {
             reloaded.report_client_reload_failure(&error);
         }
@@ -188,15 +210,18 @@ impl Arguments {
         self.timeout.map(Duration::from_secs)
     }
 
-    async fn connect_client(&self) -> Result<Client> {
-        let config = ClientConfig {
+    fn create_client_config(&self) -> ClientConfig {
+        ClientConfig {
             sheds_overload: true,
             timeout: self.get_timeout(),
             // The transfers of cancelled requests stay in the client until their timeout.
             max_pending_count: 2 * self.max_pending as usize,
             ..ClientConfig::default()
-        };
-        self.connection.connect(config).await
+        }
+    }
+
+    async fn connect_client(&self) -> Result<Client> {
+        self.connection.connect(self.create_client_config()).await
     }
 
     fn load_credentials(&self) -> Result<Credentials> {

@@ -12,7 +12,9 @@ use morrow_node::{Replica, ReplicaApi};
 use morrow_observer::Observer;
 use morrow_service::dependencies::retry_while_unavailable;
 use morrow_service::logging::run_with_log_queue;
-use morrow_service::signals::{ReloadSignal, run_interruptible_start, wait_for_closed_input};
+use morrow_service::signals::{
+    ReloadScope, ReloadSignal, run_interruptible_start, wait_for_closed_input,
+};
 use morrow_types::{Height, ValidatorIndex};
 
 use self::access::AccessArguments;
@@ -99,7 +101,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         observer.repair_archive()?;
         let reload = {
             let (observer, arguments) = (observer.clone(), arguments.clone());
-            move || reload_files(&observer, api.as_ref(), &arguments)
+            move |scope| {
+                if scope == ReloadScope::Files {
+                    return reload_files(&observer, api.as_ref(), &arguments);
+                }
+                if let Some(sources) = arguments.connection.update_connectors() {
+                    observer.replace_sources(sources);
+                }
+                Ok(())
+            }
         };
         tokio::spawn(reload_signal.handle_requests(member_changes, reload));
         tokio::select! {

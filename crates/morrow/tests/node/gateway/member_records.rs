@@ -33,6 +33,9 @@ fn gateway_that_lists_one_validator_finds_a_joiner_and_a_moved_member() {
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "--nodes own.json");
     gateway.client.pay_until_acknowledged(1..=1);
+    // Without SIGHUP, neither file may take effect.
+    network.write_file("token", "staged");
+    network.write_file("own.json", "{");
 
     network.read_output("reconfigure rehearse --directory . --add 1");
     network.start_validators(4..5);

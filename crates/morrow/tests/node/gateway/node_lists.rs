@@ -133,3 +133,14 @@ fn request_in_progress_moves_to_the_nodes_of_a_reload() {
     network.start_validators(0..1);
     account.assert_paid(&network, [1]);
 }
+
+#[test]
+fn metric_counts_a_validator_that_stops_while_the_gateway_runs() {
+    let mut network = TestNetwork::start(&[]);
+    let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");
+    gateway.client.wait_for_metric("nodes{state=\"current\"} 4");
+    network.stop_validator(1, Signal::KILL);
+    gateway
+        .client
+        .wait_for_metric("nodes{state=\"unavailable\"} 1");
+}
