@@ -4,7 +4,7 @@ A model that tested upgrades found it. A recovery of 0.4.1 had abandoned the blo
 
 **Cause.** The rows were compared with the `kept_segments` only if an anchor was excluded, and formats 1 to 3 have no anchors. Reading the log again never removes a row.
 
-**Fix.** Every row is compared. An excluded one, and an undecided one that the cursor has yet to read, becomes an attempt until the log shows it or lacks it. A payment whose id may be in skipped blocks is reported as unknown, and never as lost.
+**Fix.** Every row is compared. An excluded one, and an undecided one that the cursor has yet to read, becomes an attempt until the log shows it or lacks it. Such a payment is reported as unknown, and never as lost, if its id may be in skipped blocks. Applying that to the payments that a generation withdraws by height was wrong, as the payments' simulation showed.
 
 **Options.** Withdrawing every row after the first doubtful one, as for a file on an abandoned branch, would drop proven payments and their receipts.
 

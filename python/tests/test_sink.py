@@ -182,11 +182,7 @@ def test_row_that_is_in_the_log_again_is_not_listed_as_withdrawn(
     devnet: Devnet, postgres: Postgres
 ) -> None:
     def start_generation(backup: str) -> str:
-        return (
-            f"cp {backup}/genesis.json .; for it in validator-?; do rm -r $it/data;"
-            f"cp -a {backup}/$it/data $it; done;"
-            f"'{BINARY}' recover rehearse --directory ."
-        )
+        return f"rm -r validator-?; cp -a {backup}/* .; '{BINARY}' recover rehearse --directory ."
 
     backup_script = "mkdir {0}; cp -a genesis.json validator-? {0}"
     restart_validators(devnet, backup_script.format("older"))

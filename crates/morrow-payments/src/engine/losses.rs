@@ -162,11 +162,19 @@ impl Engine {
                 (None, None) => payments.push(payment),
             }
         }
-        // A skipped block may have ordered such an id, so its result is unknown.
+        // Only the log shows that a payment below every generation is lost, so a skip leaves it unknown.
         let attempts = self.list_attempts()?.into_iter();
         let skipped_ids =
             HashSet::<_>::from_iter(attempts.filter(|it| it.needs_proof).map(|it| it.id));
-        named.retain(|_, it| !skipped_ids.contains(&it.id));
+        let first_withdrawn_height = self
+            .list_generation_starts()
+            .iter()
+            .map(|it| it.height)
+            .min();
+        named.retain(|_, it| {
+            let is_below_generations = it.height.is_some() && it.height < first_withdrawn_height;
+            !(is_below_generations && skipped_ids.contains(&it.id))
+        });
         for (text, mut payment) in named {
             match find_recorded_state(self, &Reference(text))? {
                 Some(ReferenceState::Paid(it)) if self.is_repayment(it.id, &payment) => continue,
