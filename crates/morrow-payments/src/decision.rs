@@ -8,8 +8,8 @@ use crate::id::{Tag, get_tag};
 use crate::payment::truncate_digest;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{
-    Order, Origin, PassedDeadline, PaymentPolicy, PolicyViolation, Reference, Refusal, Timestamp,
-    UnknownResult,
+    Order, Origin, PassedDeadline, Payment, PaymentPolicy, PolicyViolation, Reference, Refusal,
+    Timestamp, UnknownResult,
 };
 
 /// What a record holds for a reference.
@@ -272,7 +272,7 @@ fn decide_repeat(
             is_final: false,
         });
     }
-    let refusal = check_contents(&entry, order).or_else(|| {
+    let refusal = check_contents(engine, &entry, order)?.or_else(|| {
         let created = order.origin.get_file_time()?;
         engine.describe_entry(&entry).check_repeated_row(created)
     });
@@ -293,18 +293,31 @@ fn decide_repeat(
     Ok(decision)
 }
 
-fn check_contents(entry: &Entry, order: &Order) -> Option<Refusal> {
-    if entry.digest == order.payment.compute_digest(&entry.id) {
-        return None;
+fn check_contents(engine: &mut Engine, entry: &Entry, order: &Order) -> Result<Option<Refusal>> {
+    let digest = order.payment.compute_digest(&entry.id);
+    if entry.digest == digest || recompute_converted_digest(engine, entry)? == Some(digest) {
+        return Ok(None);
     }
     let fields = entry
         .field_digests
         .map(|digests| digests.find_differences(&order.payment));
     let fields = fields.unwrap_or_default();
-    Some(match entry.settlement {
+    Ok(Some(match entry.settlement {
         Some(settlement) => Refusal::PaidWithOtherContents { settlement, fields },
         None => Refusal::PendingWithOtherContents(fields),
-    })
+    }))
+}
+
+/// Up to format 5, the digest of a payment from the log included its deadline.
+fn recompute_converted_digest(engine: &mut Engine, entry: &Entry) -> Result<Option<[u8; 16]>> {
+    let Some(settlement) = entry.settlement.filter(|_| entry.field_digests.is_none()) else {
+        return Ok(None);
+    };
+    let stored = engine
+        .get_receipt(settlement)?
+        .map(|it| it.receipt.transfer);
+    let transfer = stored.or_else(|| entry.transfer.clone());
+    Ok(transfer.map(|it| Payment::from(it.to_ref()).compute_digest(&entry.id)))
 }
 
 fn refuse_unknown_spelling(entry: &Entry) -> Result<Refusal> {

@@ -82,3 +82,20 @@ async fn format_6_keeps_its_lost_payment_and_the_mark_of_its_killed_gateway() {
     let omissions = state_file.get_omissions().await.unwrap();
     assert!(omissions.has_unrecorded_attempts && omissions.generations.len() == 1);
 }
+
+#[test]
+fn converted_digest_that_includes_a_deadline_is_no_conflict() {
+    let fixture = Fixture::load(5);
+    let mut order = fixture.read_orders().remove(0);
+    fixture.run_transaction(|engine| {
+        let Decision::Paid(paid) = decision::decide_order(engine, &order).unwrap() else {
+            panic!("reference {} was lost", order.reference);
+        };
+        // It differs from today's digest of the stored receipt, as one with a deadline does.
+        let entry = engine.get_entry(&crate::id::get_tag(&paid.id)).unwrap();
+        engine.replace_entry(entry.unwrap(), |it| it.digest = [0; 16]);
+        assert_eq!(describe_decision(engine, &order), "paid");
+        order.payment.amount += 1;
+        assert_ne!(describe_decision(engine, &order), "paid");
+    });
+}

@@ -1,0 +1,13 @@
+# After a gateway's upgrade, a paid request with a deadline conflicted with itself
+
+A model that tested upgrades found it. A gateway of 0.4.1 had read a payment that an upgraded gateway made with `expires_at_ms`. After its own upgrade, it answered the identical request with 409.
+
+**Cause.** Release 0.4.1 hashed the whole memo, and later ones omit the deadline. The conversion copied the old digest.
+
+**Fix.** If the digest of a converted row differs, it is computed again from the stored receipt or transfer.
+
+**Options.** Doing that in the conversion would read every receipt, and miss the files that release 0.5.0 has converted.
+
+**Open.** A file that has stored neither still reports the conflict, which does say that the reference is paid. A gateway stores receipts by default.
+
+**Test.** `converted_digest_that_includes_a_deadline_is_no_conflict`.
