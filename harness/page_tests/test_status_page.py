@@ -1,5 +1,6 @@
 """The status page of validator 0, while real validators fail."""
 
+import copy
 import json
 import random
 import re
@@ -271,3 +272,33 @@ def test_lost_quorum_is_shown_before_the_stall(processes: Processes, pages: list
         return diagnoseMargin(report, listValidators(report)).headline;
     }""")
     assert headline == "Fewer than a quorum of validators are reachable"
+
+
+def test_known_causes_name_their_banks(processes: Processes, pages: list[Page]) -> None:
+    """Each report is the healthy one, with the fields that the cause changes."""
+    healthy = pages[0].evaluate("fetch('status.json').then((response) => response.json())")
+    report = copy.deepcopy(healthy)
+    for page in pages:
+        page.route("**/status.json", lambda route: route.fulfill(json=report))
+
+    def reset_report(**fields: object) -> None:
+        report.update(copy.deepcopy(healthy), uptime_ms=60_000, **fields)
+
+    reset_report(unready_reason="start a new generation with `morrow recover`")
+    report["status"].update(needs_generation=True, is_network_height_known=False)
+    for member in report["members"][4:]:
+        member["cannot_vote"] = True
+    expect_state(pages, "no-votes", "Too few validators can vote", "Network-wide", NAMES[4:])
+    expect(pages[0].locator("#advice")).to_contain_text("morrow recover")
+
+    reset_report(unready_reason="full disks: [4, 5, 6]", lacks_batch_storage=True)
+    for member in report["members"][4:]:
+        member["is_disk_full"] = True
+    headline = "Full disks have stopped new transfers"
+    expect_state(pages, "full-disks", headline, "Network-wide", NAMES[4:])
+
+    reset_report(broken_links=[[0, 2], [3, 4], [3, 5]], in_service_count=5)
+    report["members"][2]["relay"] = 1
+    headline = "One more failure would stop the network"
+    expect_state(pages, "broken-links", headline, "Between banks", NAMES[2:4])
+    expect(pages[0].locator("tr", has_text=NAMES[2])).to_contain_text("through a relay")

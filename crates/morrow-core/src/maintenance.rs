@@ -130,19 +130,42 @@ impl Status {
         linked_count.min(supported_count.max(self.count_mutual_links(is_independent)))
     }
 
-    fn count_mutual_links(&self, is_in_service: impl Fn(MemberId) -> bool) -> usize {
+    /// Returns the pairs of members in service of which one gets no timely votes from the other.
+    pub fn list_broken_links(
+        &self,
+        is_in_service: impl Fn(MemberId) -> bool,
+    ) -> Vec<[MemberId; 2]> {
+        let (indexes, is_linked) = (self.select_indexes(is_in_service), self.create_link_check());
+        let pairs = indexes
+            .iter()
+            .flat_map(|left| indexes.iter().map(move |right| [left, right]));
+        let broken = pairs.filter(|[left, right]| left < right && !is_linked(*left, *right));
+        broken
+            .map(|pair| pair.map(|it| self.members[it.as_usize()]))
+            .collect()
+    }
+
+    fn select_indexes(&self, is_selected: impl Fn(MemberId) -> bool) -> ValidatorSet {
+        let indexes = (0..self.members.len() as u16).map(ValidatorIndex);
+        (indexes.filter(|index| is_selected(self.members[index.as_usize()]))).collect()
+    }
+
+    /// Returns a function that says whether two members claim timely votes from each other.
+    fn create_link_check(&self) -> impl Fn(ValidatorIndex, ValidatorIndex) -> bool {
         let timely_voters = Vec::from_iter(self.members.iter().map(|member| {
             let claim = self.peers[member.as_usize()].claim.as_ref();
             claim.map_or_else(ValidatorSet::default, |claim| claim.timely_voters)
         }));
-        let indexes = (0..self.members.len() as u16).map(ValidatorIndex);
-        let mut remaining: ValidatorSet =
-            (indexes.filter(|index| is_in_service(self.members[index.as_usize()]))).collect();
-        let is_linked = |left: ValidatorIndex, right: ValidatorIndex| {
+        move |left, right| {
             left == right
                 || (timely_voters[left.as_usize()].contains(right)
                     && timely_voters[right.as_usize()].contains(left))
-        };
+        }
+    }
+
+    fn count_mutual_links(&self, is_in_service: impl Fn(MemberId) -> bool) -> usize {
+        let (mut remaining, is_linked) =
+            (self.select_indexes(is_in_service), self.create_link_check());
         let mut link_counts = vec![0; self.members.len()];
         for index in remaining.iter() {
             let linked = remaining.iter().filter(|other| is_linked(index, *other));

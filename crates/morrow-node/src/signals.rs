@@ -15,6 +15,9 @@ pub const MIN_PAUSE: Duration = Duration::from_secs(2);
 /// A consensus thread or a sync that makes no progress for this long is taken to hang.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
+const MAX_NAMED_LINKS: usize = 8;
+
+const FULL_PEERS: &str = "too few reachable validators have disk space for new transfers";
 const WRITE_STALL: &str = "the disk does not complete writes";
 const READ_STALL: &str = "the disk does not complete reads";
 const LATE_VOTES: &str = "this validator has not voted in time for most recent proposals; check its clock, disk and links";
@@ -98,14 +101,11 @@ impl Snapshot {
             ),
             (is_block_old, "the latest durable block is not recent"),
             (!status.is_caught_up, "the validator is catching up"),
-            (
-                status.lacks_batch_storage,
-                "too few reachable validators have disk space for new transfers",
-            ),
+            (status.lacks_batch_storage, FULL_PEERS),
         ]))
     }
 
-    /// Adds the causes that need an operator: the end of the generation, or missing finalized blocks.
+    /// Adds the causes that need an operator: the end of the generation, missing finalized blocks, or full disks.
     pub fn describe_unready_reason(&self) -> Option<String> {
         let (reason, status) = (self.get_unready_reason()?, &self.status);
         Some(if status.voting == VotingState::Ended {
@@ -120,6 +120,12 @@ impl Snapshot {
             format!(
                 "{reason}; view {view} is final, but no peer has supplied its blocks above height {}. If more than f validators were rolled back, the log has forked or lost those blocks, and needs `morrow recover`",
                 status.finalized_height
+            )
+        } else if reason == FULL_PEERS {
+            let full = self.iter_validators().filter(|it| self.is_disk_full(*it));
+            format!(
+                "{reason}; full disks: {:?}",
+                Vec::from_iter(full.map(|it| it.0))
             )
         } else {
             reason.to_owned()
@@ -195,7 +201,7 @@ impl Snapshot {
             (count < required_count).then(|| {
                 let absent: Vec<u16> = absent.collect();
                 let reason = format!("{count} of {required_count} required validators are in service; out of service: {absent:?}");
-                let reason = if count + absent.len() < self.status.members.len() { format!("{reason}; some of the others get no timely votes from each other, or their clocks disagree") } else { reason };
+                let reason = if count + absent.len() < self.status.members.len() { format!("{reason}; {}", self.describe_broken_links()) } else { reason };
                 let mut faulty = absent;
                 faulty.retain(|id| is_proven_faulty(&self.status.peers[usize::from(*id)]));
                 if faulty.is_empty() { reason } else { format!("{reason}; proven faulty in this epoch: {faulty:?}") }
@@ -209,6 +215,31 @@ impl Snapshot {
                     .lacks_sender_index()
                     .then(|| MISSING_INDEX.to_owned())
             })
+    }
+
+    pub fn list_broken_links(&self) -> Vec<[MemberId; 2]> {
+        (self.status).list_broken_links(|member| self.is_in_service(member))
+    }
+
+    fn describe_broken_links(&self) -> String {
+        let links = self.list_broken_links();
+        let named = Vec::from_iter(
+            links
+                .iter()
+                .take(MAX_NAMED_LINKS)
+                .map(|it| it.map(|id| id.0)),
+        );
+        match links.len() {
+            0 => "the clocks of some of the others disagree".to_owned(),
+            count => format!(
+                "pairs that get no timely votes from each other: {count}, such as {named:?}"
+            ),
+        }
+    }
+
+    /// Returns whether `member` says that its disk is too full for new transfers.
+    pub fn is_disk_full(&self, member: MemberId) -> bool {
+        (self.status.peers[member.as_usize()].claim.iter()).any(|it| it.is_disk_full)
     }
 
     /// Safe to wipe means safe to stop, and that enough peers in service hold `history`.

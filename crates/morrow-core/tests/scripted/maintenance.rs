@@ -136,6 +136,8 @@ fn broken_link_costs_one_validator_of_the_margin() {
         6
     );
     assert_eq!(count_safe_validators(&cluster), 7);
+    let links = status.list_broken_links(|id| status.is_in_service(id));
+    assert_eq!(links, [[1, 2].map(to_member)]);
 }
 
 #[test]

@@ -4,6 +4,9 @@
 // Peers appear absent for this long after a start, until they have reconnected and voted.
 const STARTUP_DURATION_MS = 10000;
 
+// A bank with more broken links is listed with their number.
+const MAX_NAMED_LINKS = 3;
+
 // The peer states that an offense proves. No local fault causes them.
 const OFFENDER_STATES = ["invalid votes", "conflicting votes"];
 
@@ -69,8 +72,23 @@ function listValidators(report) {
   });
 }
 
-// Returns a diagnosis if this validator's own state keeps it from judging its peers.
-function diagnoseLocalProblem(report, validators) {
+// Returns a diagnosis if peers or the log say why the network orders no transfers.
+function diagnoseKnownHalt({ status, stall, lacks_batch_storage, unready_reason: reason }) {
+  const createDiagnosis = (state, headline, listCauses = () => []) =>
+    ({ state, level: "bad", headline, advice: `This validator is not ready: ${reason}.`, scope: "Network-wide", margin: 0, listCauses });
+  if (!reason) return null;
+  if (status.needs_generation) {
+    return createDiagnosis("needs-generation", "Too few validators can vote", (it) => (it.cannot_vote ? ["cannot vote"] : []));
+  }
+  if (status.missing_finalized_view !== null) return createDiagnosis("missing-blocks", "No peer supplies the final blocks");
+  if (lacks_batch_storage && !stall) {
+    return createDiagnosis("full-disks", "Full disks have stopped new transfers", (it) => (it.is_disk_full ? ["disk is full"] : []));
+  }
+  return null;
+}
+
+// Returns a diagnosis if the cause is known, or if this validator's own state keeps it from judging its peers.
+function diagnoseCause(report, validators) {
   const { status, unready_reason: reason } = report;
   const createDiagnosis = (state, level, headline, advice, scope = "Local") =>
     ({ state, level, headline, advice, scope, margin: null });
@@ -95,6 +113,8 @@ function diagnoseLocalProblem(report, validators) {
       // A peer that still answers shows that this machine has a network.
       failedCount === validators.length - 1 ? "Probably local" : "Network-wide or a partition");
   }
+  const halt = diagnoseKnownHalt(report);
+  if (halt) return halt;
   const isBehind = status.network_height > status.finalized_height || (status.is_network_height_known && !report.stall);
   if (reason && isBehind) {
     return createDiagnosis("catching-up", "warning", "This validator is catching up",
@@ -117,14 +137,34 @@ function diagnoseStall({ status, quorum, view_in_epoch }, validators) {
   return { state: "stalled", level: "bad", headline: "The network has stalled", advice, scope: "Network-wide", margin: 0 };
 }
 
+// Returns a function that names a validator's broken links. Either end can cause one, so a link is listed
+// for the end that has more of them, and for the peer at the other end of this validator's own.
+function createLinkLister(report, validators) {
+  const links = new Map(validators.map(({ id }) => [id, []]));
+  const byId = new Map(validators.map((validator) => [validator.id, validator]));
+  for (const [left, right] of report.broken_links) {
+    links.get(left).push(byId.get(right));
+    links.get(right).push(byId.get(left));
+  }
+  return ({ id }) => {
+    const others = links.get(id);
+    if (!others.some((other) => other.isSelf || links.get(other.id).length <= others.length)) return [];
+    const names = others.length > MAX_NAMED_LINKS ? `${others.length} validators` : others.map(({ name }) => name).join(", ");
+    return [`broken or slow link to ${names}`];
+  };
+}
+
 function diagnoseMargin(report, validators) {
+  const listCauses = createLinkLister(report, validators);
   // An offender is one of the f tolerated faults, even while it votes.
   const isCorrect = ({ is_in_service, isFailed, offenses }) => is_in_service && !isFailed && offenses.length === 0;
   const serviceCount = Math.min(validators.filter(isCorrect).length, report.in_service_count);
   const margin = Math.max(0, serviceCount - report.quorum);
   const isLocal = validators.some((validator) => validator.isSelf && !validator.is_in_service);
   const isRemote = validators.some((validator) => validator.isFailed || validator.offenses.length > 0);
-  const scope = isLocal ? (isRemote ? "Local and remote" : "Local") : (isRemote ? "At other banks" : "None");
+  const hasBrokenLink = report.broken_links.length > 0;
+  const scope = isLocal ? (isRemote ? "Local and remote" : "Local")
+    : isRemote ? "At other banks" : hasBrokenLink ? "Between banks" : "None";
   const counts = `${serviceCount} of ${validators.length} validators are in service without an offense, and a block needs ${report.quorum}.`;
   const isSafeToStop = margin > 0 && !report.unsafe_reason;
   const dependence = serviceCount < report.quorum ? " Blocks depend on validators that are out of service." : "";
@@ -135,21 +175,22 @@ function diagnoseMargin(report, validators) {
     const reachableCount = validators.filter(({ state }) => !["disconnected", "silent"].includes(state)).length;
     const headline = reachableCount < report.quorum ? "Fewer than a quorum of validators are reachable"
       : hasOffender ? "The network tolerates no further fault" : "One more failure would stop the network";
-    return { state: "no-margin", level: "bad", headline, advice, scope, margin };
+    return { state: "no-margin", level: "bad", headline, advice, scope, margin, listCauses };
   }
   const isDegraded = isLocal || 2 * margin <= validators.length - report.quorum;
   const headline = `The network tolerates ${margin} more ${margin === 1 ? "failure" : "failures"}`;
-  return { state: isDegraded ? "degraded" : "healthy", level: isDegraded ? "warning" : "good", headline, advice, scope, margin };
+  return { state: isDegraded ? "degraded" : "healthy", level: isDegraded ? "warning" : "good", headline, advice, scope, margin, listCauses };
 }
 
 // `margin` is the number of further failures that the network tolerates, or null if it is unknown.
 function diagnoseReport(report, validators) {
-  const diagnosis = diagnoseLocalProblem(report, validators)
+  const diagnosis = diagnoseCause(report, validators)
     ?? (report.unready_reason ? diagnoseStall(report, validators) : diagnoseMargin(report, validators));
   // An offense is proven by its message, so it holds even while the problem is local.
   const listReasons = ({ isFailed, state, offenses }) =>
     (diagnosis.margin !== null && isFailed && !OFFENDER_STATES.includes(state) ? [state, ...offenses] : offenses);
+  const { listCauses = () => [] } = diagnosis;
   const calls = validators.filter((validator) => !validator.isSelf)
-    .map((validator) => ({ name: validator.name, reason: listReasons(validator).join("; ") }));
+    .map((validator) => ({ name: validator.name, reason: [...listCauses(validator), ...listReasons(validator)].join("; ") }));
   return { ...diagnosis, calls: calls.filter((call) => call.reason) };
 }

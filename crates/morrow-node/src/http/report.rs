@@ -59,12 +59,15 @@ impl Reporter {
             .iter()
             .map(|member| {
                 let index = member.id;
+                let claim = snapshot.status.peers[index.as_usize()].claim.as_ref();
                 json!({
                     "id": member.id,
                     "name": member.name,
                     "is_connected": self.registry.is_connected(index),
                     "relay": self.registry.get_relay(index),
                     "is_in_service": snapshot.is_in_service(index),
+                    "is_disk_full": snapshot.is_disk_full(index),
+                    "cannot_vote": claim.is_some_and(|it| !it.is_voting && !it.is_disk_full),
                     "has_twin": self.registry.has_duplicate_instance(index),
                 })
             });
@@ -84,7 +87,9 @@ impl Reporter {
             "view_in_epoch": snapshot.status.view.get_offset(),
             "quorum": snapshot.quorum,
             "time_problem": snapshot.describe_unconfirmed_time(),
-            "unready_reason": snapshot.get_unready_reason(),
+            "unready_reason": snapshot.describe_unready_reason(),
+            "lacks_batch_storage": snapshot.status.lacks_batch_storage,
+            "broken_links": snapshot.list_broken_links(),
             "stall": self.describe_stall(&snapshot),
             "abstention": snapshot.get_abstention_reason(),
             "incomplete_reason": snapshot.get_incomplete_reason(),

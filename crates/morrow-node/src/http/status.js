@@ -137,7 +137,7 @@ function renderDiagnosis(report, diagnosis) {
   const notices = [
     report.status.has_twin && "Another process votes with this validator's key. Stop one of them.",
     report.time_problem && `The time is unconfirmed: ${report.time_problem}.`,
-    report.unready_reason && `This validator is not ready: ${report.unready_reason}.`,
+    report.unready_reason && !diagnosis.advice.includes(report.unready_reason) && `This validator is not ready: ${report.unready_reason}.`,
     report.status.is_too_slow && "Final blocks are slow to become durable. Check the CPU, the disk and the link.",
     report.abstention && `This validator is not voting: ${report.abstention}.`,
     !report.unready_reason && report.incomplete_reason && `This validator's history is incomplete; ${report.incomplete_reason}.`,
@@ -187,7 +187,7 @@ function createValidatorRow(validator, diagnosis, completionPercentage) {
   const cells = [
     [validator.id, "number"],
     [createElement("bdi", validator.name), "name"],
-    [state, stateClass],
+    [validator.relay === null ? state : `${state}, through a relay`, stateClass],
     [validator.isSkipped ? "skipped" : "", "warning"],
     validator.hasVote ? ["yes", "good"] : absentVote,
     [completionPercentage, "number"],
