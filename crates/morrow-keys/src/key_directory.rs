@@ -7,7 +7,7 @@
 //! epochs/DIGEST/validator.key      the identity key and that share
 //! cards/                           the secrets of cards
 //! group-keys-NETWORK.json          the public group keys that the member has verified
-//! member-record                    a copy of the member's public record
+//! member-records/ID                a copy of each member's public record
 //! offline-change.json              see [`crate::OfflineChange`]
 //! retained-identity.key            the identity key, while the member lacks its current share
 //! backed-up-files.json             the secret files of the last run of `backup_command`

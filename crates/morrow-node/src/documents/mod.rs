@@ -2,7 +2,7 @@
 //! The machine never sees them.
 
 mod change_summary;
-mod own_record;
+mod record_copies;
 mod record_poll;
 mod records;
 mod replicator;
@@ -13,7 +13,7 @@ mod store;
 mod tests;
 
 pub(crate) use self::change_summary::ChangeSummary;
-pub(crate) use self::own_record::OwnRecordCopy;
+pub(crate) use self::record_copies::RecordCopies;
 pub(crate) use self::records::RecordApplier;
 pub use self::records::{
     check_record_certificates, list_own_client_subjects, read_record_authorities,

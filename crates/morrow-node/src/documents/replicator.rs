@@ -14,7 +14,7 @@ use morrow_types::{
 use rand::seq::IteratorRandom;
 
 use super::{
-    ChangeSummary, DocumentScope, DocumentSet, DocumentStore, OwnRecordCopy, RecordApplier,
+    ChangeSummary, DocumentScope, DocumentSet, DocumentStore, RecordApplier, RecordCopies,
 };
 use crate::lock::Mutex;
 use crate::membership::Membership;
@@ -72,7 +72,7 @@ pub fn spawn_replicator(
     supervisor: &Supervisor,
     store: Arc<DocumentStore>,
     applier: RecordApplier,
-    own_record: OwnRecordCopy,
+    record_copies: RecordCopies,
     genesis: Arc<Configuration>,
     snapshot: SnapshotCell,
     bulk: MeshHandle,
@@ -87,12 +87,12 @@ pub fn spawn_replicator(
         insertion_times: BTreeMap::new(),
         store,
         applier,
-        own_record,
+        record_copies,
         genesis,
         snapshot,
         bulk,
     };
-    replicator.own_record.synchronize_record(&replicator.store);
+    replicator.record_copies.restore_records(&replicator.store);
     replicator.apply_updates();
     supervisor.spawn("documents", ThreadClass::Background, move || {
         for step_number in 0.. {
@@ -107,7 +107,7 @@ pub fn spawn_replicator(
 struct Replicator {
     store: Arc<DocumentStore>,
     applier: RecordApplier,
-    own_record: OwnRecordCopy,
+    record_copies: RecordCopies,
     inbox: Arc<DocumentInbox>,
     genesis: Arc<Configuration>,
     /// The source of the store's scope.
@@ -127,6 +127,7 @@ impl Replicator {
         if !Arc::ptr_eq(&membership, &self.membership) {
             self.store
                 .set_scope(DocumentScope::from_membership(&membership, &self.genesis));
+            self.record_copies.restore_records(&self.store);
             self.membership = membership;
         }
         self.insertion_times
@@ -138,6 +139,7 @@ impl Replicator {
             }
         }
         self.apply_updates();
+        (self.record_copies).save_next_record(&self.store, Instant::now());
         for messages in [&inbox.record_queries, &inbox.record_answers] {
             let messages = std::mem::take(&mut *messages.lock());
             for (peer, message) in messages {
@@ -212,9 +214,6 @@ impl Replicator {
     }
 
     fn apply_updates(&mut self) {
-        if self.store.read_set(DocumentSet::get_update_count) != self.update_count {
-            self.own_record.synchronize_record(&self.store);
-        }
         self.store.read_set(|set| {
             if set.get_update_count() != self.update_count {
                 (self.update_count, self.summary) = (set.get_update_count(), set.compute_summary());

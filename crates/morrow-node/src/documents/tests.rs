@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use morrow_crypto::{Digest, SigningKey, hash_parts};
 use morrow_dkg::{Card, ChangeCard, ChangeProposal, MemberProgress, SignedReadiness};
@@ -8,7 +9,7 @@ use morrow_types::{
     SkipStatement, Topic, encode,
 };
 
-use super::{DocumentScope, DocumentSet, DocumentStore, OwnRecordCopy};
+use super::{DocumentScope, DocumentSet, DocumentStore, RecordCopies};
 
 struct Fixture {
     current: Arc<Configuration>,
@@ -319,7 +320,7 @@ fn record_from_before_the_current_epoch_is_no_next_record() {
 }
 
 #[test]
-fn key_directory_keeps_the_latest_own_record_for_a_restored_data_directory() {
+fn key_directory_keeps_the_latest_record_for_a_restored_data_directory() {
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
     let key_file = directory.path().join("validator.key");
     for (held_version, expected_version) in [(2, 2), (1, 2), (3, 3), (2, 3)] {
@@ -331,7 +332,9 @@ fn key_directory_keeps_the_latest_own_record_for_a_restored_data_directory() {
         store
             .add_copy(&fixture.sign_record(held_version, "a:1"))
             .unwrap();
-        OwnRecordCopy::open(&key_file, MemberId(3)).synchronize_record(&store);
+        let mut copies = RecordCopies::open(&key_file, MemberId(0));
+        copies.restore_records(&store);
+        copies.save_next_record(&store, Instant::now());
         let version = store.read_set(|set| set.iter_records().next().unwrap().1.version);
         assert_eq!(version, expected_version);
     }
@@ -349,4 +352,21 @@ fn readiness_with_an_invalid_signature_does_not_count() {
     assert!(progress[&MemberId(0)].readiness.is_some());
     assert_eq!(progress[&MemberId(3)].readiness, None);
     assert_eq!(set.find_next_configuration(1, change), None);
+}
+
+#[test]
+fn record_of_another_member_is_saved_once_a_minute() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let store = DocumentStore::open(directory.path(), fixture.create_set().get_scope().clone());
+    let mut copies = RecordCopies::open(&directory.path().join("validator.key"), MemberId(0));
+    let start = Instant::now();
+    for (version, seconds, expected_version) in [(1, 0, 1), (2, 59, 1), (2, 60, 2)] {
+        store
+            .add_copy(&fixture.sign_record(version, "a:1"))
+            .unwrap();
+        copies.save_next_record(&store, start + Duration::from_secs(seconds));
+        let bytes = std::fs::read(directory.path().join("member-records/3")).unwrap();
+        let (_, saved): (u64, Document) = borsh::from_slice(&bytes).unwrap();
+        assert_eq!(saved.version, expected_version);
+    }
 }

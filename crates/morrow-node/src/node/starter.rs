@@ -17,7 +17,7 @@ use crate::api::{ApiParts, Authenticator, spawn_api};
 use crate::archive::{HistoryInbox, HistoryServer, OpenArchive, PeerSources};
 use crate::clock::Clock;
 use crate::documents::{
-    DocumentScope, DocumentStore, OwnRecordCopy, RecordApplier, spawn_replicator,
+    DocumentScope, DocumentStore, RecordApplier, RecordCopies, spawn_replicator,
 };
 use crate::driver::{Driver, InputSender};
 use crate::event_recorder::EventRecorder;
@@ -95,7 +95,7 @@ impl Starter<'_> {
             supervisor,
             document_store.clone(),
             RecordApplier::new(authenticator.clone(), peer_addresses.clone()),
-            OwnRecordCopy::open(&setup.config.key_file, setup.index),
+            RecordCopies::open(&setup.config.key_file, setup.index),
             genesis.clone(),
             snapshot.clone(),
             bulk_handle.clone(),

@@ -360,7 +360,7 @@ fn record_published_at_an_outdated_validator_is_refused_or_takes_effect() {
         network.read_output(&format!("{publish} 127.0.0.1:{port} --directory ."));
     }
     network.terminate_validators(0..4);
-    network.run_script("rm -rf validator-3/{data,member-record}");
+    network.run_script("rm -rf validator-3/{data,member-records}");
     network.spawn(3, network.create_validator_command(3));
     wait_until("validator 3 answers", || {
         network.get_http(3, "/metrics").is_some()
@@ -393,7 +393,7 @@ fn wiped_validator_alone_extends_the_latest_record_and_gives_it_to_a_quorum() {
         network.read_output(&format!("{publish} --directory . {flags}"));
     }
     network.stop_validator(3, Signal::KILL);
-    network.run_script("rm -rf validator-3/{data,member-record}");
+    network.run_script("rm -rf validator-3/{data,member-records}");
     network.spawn(3, network.create_validator_command(3));
     wait_until("validator 3 answers", || {
         network.get_http(3, "/metrics").is_some()

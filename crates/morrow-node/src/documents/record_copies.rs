@@ -1,0 +1,106 @@
+//! Copies of the member records in the key directory.
+//!
+//! If every data directory is restored from a backup, no other copy of the latest records is left,
+//! and an earlier record would admit the certificates that its member has since revoked.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use morrow_storage::create_directory;
+use morrow_types::{Document, MemberId, encode};
+
+use super::DocumentStore;
+use super::store::replace_file;
+
+const DIRECTORY_NAME: &str = "member-records";
+/// Limits the synced writes that another member causes by replacing its record.
+const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The start time of the epoch in which the copy was saved, and the record.
+type SavedRecord = (u64, Arc<Document>);
+
+pub struct RecordCopies {
+    directory: PathBuf,
+    own_member: MemberId,
+    saved: BTreeMap<MemberId, SavedRecord>,
+    written_at: BTreeMap<MemberId, Instant>,
+    has_write_failed: bool,
+}
+
+impl RecordCopies {
+    /// A missing or damaged file is written again from the replicated record.
+    pub fn open(key_file: &Path, own_member: MemberId) -> Self {
+        let directory = key_file.with_file_name(DIRECTORY_NAME);
+        let entries = directory.read_dir().into_iter().flatten().flatten();
+        let saved = entries.filter_map(|entry| {
+            let member = MemberId(entry.file_name().to_str()?.parse().ok()?);
+            Some((
+                member,
+                borsh::from_slice(&std::fs::read(entry.path()).ok()?).ok()?,
+            ))
+        });
+        Self {
+            saved: saved.collect(),
+            directory,
+            own_member,
+            written_at: BTreeMap::new(),
+            has_write_failed: false,
+        }
+    }
+
+    /// Gives `store` each copy that is later than its record. Repeat it in each new epoch, whose
+    /// admin keys can make further copies valid.
+    pub(super) fn restore_records(&self, store: &DocumentStore) {
+        for (member, (_, document)) in &self.saved {
+            if store.add_copy(document) == Ok(true) {
+                tracing::info!(%member, "restored a member record from the key directory");
+            }
+        }
+    }
+
+    /// Saves at most one record of `store` that is later than its copy, so that replication continues.
+    pub(super) fn save_next_record(&mut self, store: &DocumentStore, now: Instant) {
+        let due = store.read_set(|set| {
+            let start_ms = set.get_scope().get_start_ms();
+            let is_due = |(member, document): &(MemberId, &Arc<Document>)| {
+                // The data of an earlier epoch can have the record of a replaced admin key.
+                let is_later = |(saved_ms, saved): &SavedRecord| {
+                    start_ms >= *saved_ms && saved.signature != document.signature
+                };
+                let may_write = |time: &Instant| {
+                    *member == self.own_member || now >= *time + MIN_WRITE_INTERVAL
+                };
+                self.saved.get(member).is_none_or(is_later)
+                    && self.written_at.get(member).is_none_or(may_write)
+            };
+            let (member, document) = set.iter_records().find(is_due)?;
+            Some((member, (start_ms, document.clone())))
+        });
+        let Some((member, copy)) = due else {
+            return;
+        };
+        let result = self.write_file(member, &copy);
+        if let Err(error) = &result
+            && !self.has_write_failed
+        {
+            tracing::warn!(directory = ?self.directory, "cannot save a member record: {error:#}");
+        }
+        self.has_write_failed = result.is_err();
+        self.saved.insert(member, copy);
+        self.written_at.insert(member, now);
+    }
+
+    fn write_file(&self, member: MemberId, copy: &SavedRecord) -> Result<()> {
+        if !self.directory.exists() {
+            create_directory(&self.directory, 0o700)?;
+        }
+        replace_file(
+            &self.directory.join(member.to_string()),
+            &encode(copy),
+            true,
+        )
+    }
+}
