@@ -71,9 +71,11 @@ async fn handle_request(
     if request.version() == Version::HTTP_2 && !connection.is_authenticated() {
         connection.record_anonymous_stream();
     }
-    // Only the hub may keep a connection busy with bodies.
+    // Only the hub may keep a connection busy with bodies. A monitor's next scrape could meet the
+    // timeout of its connection.
     let is_last_request = request.version() < Version::HTTP_2
-        && !(matches!(authorization, Ok(true)) || request.body().is_end_stream());
+        && !matches!(authorization, Ok(true))
+        && (!request.body().is_end_stream() || request.uri().path() == "/metrics");
     let request = request.map(|body| Body::new(DrainedBody(body)));
     let response = match authorization {
         Ok(_) => next.run(request).await,

@@ -279,3 +279,13 @@ fn oldest_anonymous_connection_closes_at_their_own_limit() {
         "{count:?}"
     );
 }
+
+#[test]
+fn monitor_is_told_that_its_connection_closes() {
+    let network = TestNetwork::initialize(&[]);
+    let gateway = GatewayProcess::spawn(&network, &Account::generate(&network, "bank"), 0, "");
+    let mut socket = (gateway.client.send_bytes("GET /metrics HTTP/1.1\r\n\r\n")).unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    assert!(response.contains("connection: close"), "{response}");
+}
