@@ -12,6 +12,7 @@ import pytest
 
 from morrow_client import Acknowledged, Node, Unknown, UnknownCause
 from morrow_client._connection import Connection
+from morrow_client._delay_estimate import DelayEstimates
 from morrow_client._dispatcher import Pending
 from morrow_client._proto import morrow_pb2 as proto
 from morrow_client._requests import RetryAction
@@ -174,6 +175,17 @@ def test_overload_in_bursts_is_shed(network: VirtualNetwork) -> None:
         network.run_load(1, 1500)
         network.run_load(4, 0)
     assert network.get_longest_wait_s() < 12
+
+
+@pytest.mark.parametrize("commit_delay_s", [0.25, 2])
+def test_raised_delay_estimate_does_not_delay_the_shedding(
+    network: VirtualNetwork, commit_delay_s: float
+) -> None:
+    network.commit_delay_s = commit_delay_s
+    with patch.object(DelayEstimates, "select_estimate_s", return_value=0.5):
+        network.run_load(12, 2 * VALIDATOR_COUNT * LANE_RATE)
+    assert network.count_shed_transfers() > 0
+    assert network.get_longest_wait_s() < 5
 
 
 def test_overload_that_ends_in_a_short_stall_leaves_no_backlog(network: VirtualNetwork) -> None:

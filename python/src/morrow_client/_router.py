@@ -40,7 +40,7 @@ _MAX_TOKENS = 128.0
 _TOKENS_PER_S = 5
 _SUBMISSIONS_PER_TOKEN = 200
 # An overload lasts once the backlog has reached a new peak in this many periods, each of at least
-# half an attempt timeout.
+# half an attempt timeout without the delay estimate.
 _MIN_GROWTH_PERIODS = 4
 # Large blocks can keep the backlog of an overload below its peak for this many periods in a row.
 # Pauses of the load can do so for longer, so a period with a standing queue does not count.
@@ -79,6 +79,9 @@ class Router:
         self.window = SendWindow()
         self.delay_estimates = DelayEstimates(validator_count)
         self.attempt_timeout_s = attempt_timeout_s
+        # The same without the validators' delay estimate. An overload of slow processors raises
+        # that estimate, which must not delay its detection.
+        self._base_timeout_s = attempt_timeout_s
         self._delay_bound_s = delay_bound_s
         self._links = [_Link(Pacer(delay_bound_s)) for _ in range(validator_count)]
         self._cursor = 1
@@ -111,8 +114,10 @@ class Router:
         # For this many more periods, a late block shows a slow network instead of a new stall.
         self._slow_period_count = 0
 
-    def set_timing(self, delay_bound_s: float, attempt_timeout_s: float) -> None:
-        self.attempt_timeout_s = attempt_timeout_s
+    def set_timing(
+        self, delay_bound_s: float, attempt_timeout_s: float, base_timeout_s: float
+    ) -> None:
+        self.attempt_timeout_s, self._base_timeout_s = attempt_timeout_s, base_timeout_s
         if delay_bound_s != self._delay_bound_s:
             self._delay_bound_s = delay_bound_s
             for link in self._links:
@@ -261,7 +266,7 @@ class Router:
     def record_wait(self, now: float, submitted_at: float) -> None:
         """Call for each transfer that no validator holds."""
         self._update_estimates(now)
-        self._has_standing_queue |= now > submitted_at + self.attempt_timeout_s / 2
+        self._has_standing_queue |= now > submitted_at + self._base_timeout_s / 2
         self._has_overdue_queue |= self._progress_at > submitted_at + self.attempt_timeout_s
 
     def is_excess(self, now: float, submitted_at: float) -> bool:
@@ -276,7 +281,7 @@ class Router:
 
     def _update_backlog(self, now: float) -> None:
         """Only the first receipt of a block ends a period, so none ends during a stall."""
-        period_s = self.attempt_timeout_s / 2
+        period_s = self._base_timeout_s / 2
         if now < self._period_started_at + period_s:
             return
         was_saturated = self._blocked_at > self._period_started_at
@@ -337,7 +342,7 @@ class Router:
         while self._recent_deliveries and self._recent_deliveries[0][0] <= cutoff:
             _, sent_at = self._recent_deliveries.popleft()
             self._delivered_sent_at = max(self._delivered_sent_at, sent_at)
-        self._load_pauses.measure_pause(now, self.attempt_timeout_s)
+        self._load_pauses.measure_pause(now, self._base_timeout_s)
         # A hostile minority cannot raise the median above the lag of an honest validator.
         lags = [link.get_lag(now) for link in self._links if link.is_proven]
         self._proven_count = len(lags)

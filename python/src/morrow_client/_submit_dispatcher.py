@@ -66,7 +66,11 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
         with self._router.lock:
             delay_s = self._router.delay_estimates.select_estimate_s(time.monotonic(), fault_count)
             self._attempt_timeout_s = get_attempt_timeout_s(parameters, delay_s)
-            self._router.set_timing(parameters.delay_bound_ms / 1000, self._attempt_timeout_s)
+            self._router.set_timing(
+                parameters.delay_bound_ms / 1000,
+                self._attempt_timeout_s,
+                get_attempt_timeout_s(parameters),
+            )
 
     def _take_request(self) -> Pending[Outcome] | None:
         items, membership, now = self._unstarted.items, self._epochs.membership, time.monotonic()

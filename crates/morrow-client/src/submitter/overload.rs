@@ -15,11 +15,12 @@ use std::time::Duration;
 use morrow_api::BusyReason;
 
 use super::Submitter;
+use super::config::compute_attempt_timeout;
 use super::link::Link;
 use super::timers::STALE_FACTOR;
 use crate::{Outcome, UnknownCause};
 
-/// The backlog is compared with its previous size at most this many times per attempt timeout.
+/// The backlog is compared with its previous size at most this many times per base timeout.
 const PERIODS_PER_TIMEOUT: u32 = 2;
 /// An overload lasts once the backlog has reached a new peak in this many periods. A step of the load
 /// can cause two while the lane's window grows, and so can the last blocks before a stall.
@@ -31,11 +32,11 @@ const MAX_DIP_PERIODS: u32 = 2;
 const SATURATION_MEMORY: u32 = 2;
 /// In units of Δ, how long a transfer may wait for capacity in a lasting overload.
 const MAX_OVERLOAD_WAIT: u32 = 2;
-/// In attempt timeouts, the period of the mean submission rate.
+/// In base timeouts, the period of the mean submission rate.
 const RATE_PERIOD: u32 = 4;
 /// The load pauses while it is below this fraction of its mean rate.
 const PAUSE_RATE_FRACTION: f64 = 0.75;
-/// In attempt timeouts, the longest pause that counts.
+/// In base timeouts, the longest pause that counts.
 const MAX_PAUSE: u32 = 2;
 /// A pause adds this multiple of its length to the allowed wait.
 const PAUSE_WAIT_FACTOR: u32 = 2;
@@ -90,13 +91,20 @@ impl<C> Submitter<C> {
         (self.backlog.blocked_at).is_some_and(|time| now < time + period)
     }
 
+    /// Returns the attempt timeout without the validators' delay estimate. An overload of slow
+    /// processors raises that estimate, which must not delay its detection.
+    fn get_base_timeout(&self) -> Duration {
+        self.config.attempt_timeout + compute_attempt_timeout(&self.network, self.get_delay_bound())
+            - compute_attempt_timeout(&self.network, self.delay_estimate)
+    }
+
     fn get_backlog_period(&self) -> Duration {
-        self.config.attempt_timeout / PERIODS_PER_TIMEOUT
+        self.get_base_timeout() / PERIODS_PER_TIMEOUT
     }
 
     /// Counts the submissions since the previous call as those of the time `elapsed`.
     pub(super) fn measure_pause(&mut self, now: Duration, elapsed: Duration) {
-        let (pauses, timeout) = (&mut self.load_pauses, self.config.attempt_timeout);
+        let (timeout, pauses) = (self.get_base_timeout(), &mut self.load_pauses);
         let count = std::mem::take(&mut pauses.submission_count) as f64;
         if pauses.mean_rate > 0.0 {
             let pause_seconds = (pauses.current_pause + elapsed).as_secs_f64()
@@ -139,9 +147,16 @@ impl<C> Submitter<C> {
             link.pacer
                 .has_refused_within(now, SATURATION_MEMORY * timeout)
         };
-        if now > self.pending[&tag].submitted_at + timeout
+        // A raised estimate makes late receipts count as on time, which must not prevent the shedding.
+        let is_slow = self.config.sheds_overload && self.delay_estimate > self.get_delay_bound();
+        let max_age = if is_slow {
+            self.get_base_timeout()
+        } else {
+            timeout
+        };
+        if now > self.pending[&tag].submitted_at + max_age
             && !self.was_blocked_within(now, self.get_tick_interval())
-            && !self.lateness.has_spare_capacity()
+            && (is_slow || !self.lateness.has_spare_capacity())
             && !self.is_stalled(now)
             && self.links.iter().filter(has_refused).count()
                 >= self
@@ -221,7 +236,7 @@ impl<C> Submitter<C> {
         let max_wait = MAX_OVERLOAD_WAIT * self.get_delay_bound();
         let is_shedding = self.config.sheds_overload
             && self.backlog.growth_period_count >= MIN_GROWTH_PERIODS
-            && self.was_blocked_within(now, max_wait)
+            && self.was_blocked_within(now, MAX_OVERLOAD_WAIT * self.delay_estimate)
             && !self.is_stalled(now);
         let pause_memory =
             is_shedding.then(|| self.load_pauses.forgotten_at.saturating_sub(now))?;

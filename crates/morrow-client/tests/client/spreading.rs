@@ -1,5 +1,7 @@
 //! One bank that sends 40 times what a lane takes, in virtual time. Its own validator has index 0.
 
+use std::time::Duration;
+
 use crate::support::model::{Behavior, COMMIT_MS, Model};
 
 const LANE_RATE: u64 = 100;
@@ -290,6 +292,29 @@ fn overload_is_shed_although_the_excess_is_always_in_flight() {
     model.run_load(15, 0, |_| 0);
     let outcome_count = (model.latencies_ms.len() + model.refusals_ms.len()) as u64;
     assert_eq!(outcome_count, model.submitted_count);
+}
+
+/// Slow processors raise the estimate, and so the attempt timeout, from 1.8 to 5 s.
+#[test]
+fn raised_delay_estimate_does_not_delay_the_shedding() {
+    for (lane_rate, commit_ms, refusal_delay_ms) in
+        [(10, COMMIT_MS, 0), (10, 1500, 600), (5, 2500, 2000)]
+    {
+        let [expected_ms, actual_ms] = [100, 500].map(|estimate_ms| {
+            let mut model = create_model(31);
+            (model.lane_rate, model.commit_ms, model.refusal_delay_ms) =
+                (lane_rate, commit_ms, refusal_delay_ms);
+            model.report_delay_estimate(Duration::from_millis(estimate_ms));
+            model.run_load(26, 600, |_| 0);
+            model.finish();
+            let outcomes = model.latencies_ms.iter().chain(&model.refusals_ms);
+            outcomes.map(|(_, wait_ms)| *wait_ms).max().unwrap()
+        });
+        assert!(
+            actual_ms <= expected_ms + 1000,
+            "commit_ms={commit_ms}: {actual_ms} ms, and {expected_ms} ms without an estimate"
+        );
+    }
 }
 
 #[test]

@@ -165,6 +165,13 @@ impl Model {
         }
     }
 
+    /// Lets every validator report this delay estimate.
+    pub fn report_delay_estimate(&mut self, estimate: Duration) {
+        for from in self.log.network.iter_validators() {
+            (self.submitter).handle(self.get_now(), Input::DelayEstimate { from, estimate });
+        }
+    }
+
     /// Submits `rate` transfers a second, each preferring the validator that `choose` names.
     pub fn run_load(&mut self, seconds: u64, rate: u64, choose: impl Fn(u64) -> u64) {
         self.run_load_ms(seconds * 1000, rate, choose);
