@@ -30,6 +30,23 @@ fn backup_of_an_unused_key_with_a_genesis_is_refused_on_another_network() {
     account.assert_paid(&other_network, []);
 }
 
+/// The files equal those of a key that has never paid, which a development network accepts.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_snapshot_of_an_unused_key_is_refused_on_a_development_network() {
+    let [network, other_network] = [(); 2].map(|()| TestNetwork::start(&[]));
+    let account = Account::generate(&network, "bank");
+    let other_path = other_network.directory.path().display();
+    network.run_script(&format!("cp -p bank.key* {other_path}"));
+    let command = account.format_single("r1", 1);
+    network.run_json(&command);
+    let output = other_network.run_client(&command);
+    assert!(
+        !output.status.success(),
+        "known issue: both networks pay the reference"
+    );
+}
+
 #[test]
 fn adoption_names_its_network_and_works_once() {
     let network = TestNetwork::start(&[]);

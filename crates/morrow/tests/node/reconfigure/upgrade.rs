@@ -127,6 +127,11 @@ async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
     }
     network.read_output("archive verify blocks.archive --genesis genesis.json");
     // A ready validator may still be fetching earlier handovers. A whole one must have all of them.
+    let export = "archive export --data-directory validator-5/data --genesis genesis.json --from-height 1 --output";
     network.wait_for_metric(5, "morrow_whole", 1.0);
-    network.read_output("archive export --data-directory validator-5/data --genesis genesis.json --from-height 1 --output new.archive");
+    network.read_output(&format!("{export} new.archive"));
+    network.terminate_validators(5..6);
+    network.run_script("rm validator-5/data/epochs.log");
+    let output = network.run_client(&format!("{export} incomplete.archive"));
+    assert_failure(&output, 1, "lacks the handovers of epochs");
 }
