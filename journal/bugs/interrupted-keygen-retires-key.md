@@ -12,7 +12,7 @@ The cutover was stored before the token's first signature, and only an error ret
 
 ## Fix
 
-Every check and every call to a token precedes the first write. A kill can still leave a cutover without a successor. Each command of the old key then warns, and the same `keygen` command finishes the rotation, provided that each predecessor still has exactly that cutover.
+Every check and every call to a token precedes the first write. A kill can still leave a cutover without a successor. Each command of the old key then warns, and the same `keygen` command finishes the rotation, provided that each remaining predecessor still has a cutover without a successor.
 
 ## Options
 

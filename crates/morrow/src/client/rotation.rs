@@ -167,11 +167,10 @@ impl RetiringKey {
             if recorded == Some(successor.get_public_key()) {
                 continue;
             }
-            // Otherwise it may have paid after the cutover of `link`.
+            // Otherwise it has another successor, or its files may be copies from before a finished rotation.
             let cutover = retiring.state_file.find_unfinished_cutover().await?;
             ensure!(
-                retiring.key.get_public_key() == link.public_key
-                    && cutover == Some(Timestamp(link.cutover_ms)),
+                retiring.key.get_public_key() == link.public_key && cutover.is_some(),
                 "{} already exists, and {} no longer waits for it; nothing was changed. Choose another --output for a new key",
                 successor.path.display(),
                 key_path.display()

@@ -146,12 +146,15 @@ impl Arguments {
     }
 
     /// Returns the key at `--output` and its remaining predecessors, if a run with the same
-    /// predecessors was interrupted after it had written that key.
+    /// predecessors was interrupted after it had written that key. They get the cutover of this run.
     async fn resume_rotation(
         &self,
         genesis: Option<&Genesis>,
     ) -> Result<Option<(AccountKey, Vec<RetiringKey>)>> {
-        let (Some(genesis), Ok(key)) = (genesis, AccountKey::read_file(&self.output)) else {
+        let (Some((genesis, earliest)), Ok(mut key)) = (
+            genesis.zip(self.cutover),
+            AccountKey::read_file(&self.output),
+        ) else {
             return Ok(None);
         };
         let expected = (self.predecessor.iter()).map(|path| {
@@ -167,10 +170,18 @@ impl Arguments {
         {
             return Ok(None);
         }
+        let uri = match &key.secret {
+            Secret::Token { uri, .. } => Some(uri),
+            _ => None,
+        };
+        if uri != self.pkcs11.as_ref() || key.is_master() != self.accounts {
+            return Ok(None);
+        }
         let retiring_keys = RetiringKey::open_unfinished(&key, genesis).await?;
         if retiring_keys.is_empty() {
             return Ok(None);
         }
+        self.check_cutover()?;
         // The key has paid nothing, because it refuses a predecessor that does not name it.
         let state_path = get_state_path(&self.output);
         if !state_path.try_exists()? {
@@ -178,6 +189,17 @@ impl Arguments {
         }
         let payment_key = key.open_read_only_key(&mut Vec::new())?;
         StateFile::open(&state_path, payment_key, &genesis.to_network(), true)?;
+        // No other copy of these predecessors knows the earlier cutover, which may have passed.
+        for retiring_key in &retiring_keys {
+            let link = retiring_key
+                .schedule_cutover(&self.output, earliest)
+                .await?;
+            let mut links = key.rotation.predecessors.iter_mut();
+            if let Some(stored) = links.find(|it| it.public_key == link.public_key) {
+                stored.cutover_ms = link.cutover_ms;
+            }
+        }
+        key.replace_file()?;
         Ok(Some((key, retiring_keys)))
     }
 

@@ -216,11 +216,13 @@ fn parse_amount(row: &Row, currency: Currency) -> Result<u64> {
 }
 
 /// An unquoted comma, as in 1,250 or 12,50, moves the rest of the amount into the next cell. The row
-/// then has a cell too many, unless its writer left out the memo at its end.
+/// then has a cell too many, unless its writer left out an optional cell at its end.
 fn check_split_amount(row: &Row, column: &str) -> Result<()> {
     let (amount, next) = (row.get_text(column), row.get_next_text(column).trim_end());
+    let may_lack_last_cell = row.is_last_column("memo")
+        || (row.is_last_column("account") && row.get_text("account").trim().is_empty());
     let may_be_split = (row.has_extra_cells() && next.trim_start().starts_with(char::is_numeric))
-        || (row.is_last_column("memo") && may_continue_amount(next.trim_start()));
+        || (may_lack_last_cell && may_continue_amount(next.trim_start()));
     if may_be_split {
         let joined = format!("{amount},{next}");
         ensure!(

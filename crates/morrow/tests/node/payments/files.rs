@@ -36,6 +36,7 @@ fn amount_with_a_comma_is_refused() {
         .map(|end| format!("{header}\nINV-1,KEY,EUR,{end}\r\n"))
         .to_vec();
     files.push("receiver,currency,amount,reference,memo\nKEY,EUR,1,250,INV-1\n".to_owned());
+    files.push(format!("{header},account\nINV-1,KEY,EUR,1,250,\n"));
     for text in files {
         let output = network.run_client(&account.write_csv(&network, &text));
         assert_failure(&output, 1, "may be one amount with a comma");

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::sources::{restore_backups, start_with_backups};
 use super::{Account, CREATED, SHORT_LIFETIME};
+use crate::client_support::parse_json_lines;
 use crate::disk_shim::compile_shim;
 use crate::support::{TestNetwork, assert_failure, send_signal, wait_until};
 
@@ -231,8 +232,18 @@ fn rotation_that_is_killed_is_finished_by_the_same_command() {
             break;
         }
         // It fails if the kill came after the last key file.
-        let output = network.run_client(&keygen);
-        if !output.status.success() {
+        let later = Timestamp(get_unix_ms() + 2 * 86_400_000);
+        let cutover = keygen
+            .split_whitespace()
+            .skip_while(|it| *it != "--cutover")
+            .nth(1)
+            .unwrap();
+        let output = network.run_client(&(keygen.replace(cutover, &later.to_string()) + " --json"));
+        if output.status.success() {
+            let result = parse_json_lines(&output.stdout).remove(0);
+            let actual: Timestamp = result["cutover"].as_str().unwrap().parse().unwrap();
+            assert!(actual >= later, "step {step}");
+        } else {
             assert_failure(&output, 1, "already exists; nothing was changed");
         }
         for (account, payment) in accounts.iter().zip(&payments) {
