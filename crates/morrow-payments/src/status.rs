@@ -261,6 +261,8 @@ pub enum UnknownResult {
         "the predecessor {0} has an attempt with an unknown result. Resolve it with `morrow reconcile` for that key"
     )]
     PredecessorAttempt(PublicKey),
+    #[error("this run has not sent it, because the signer has failed: {0}")]
+    SignerFailed(String),
 }
 
 impl UnknownResult {
@@ -273,6 +275,7 @@ impl UnknownResult {
             | Self::BeforeCutover { .. }
             | Self::WithdrawnId { .. }
             | Self::RequestAfterLatestBlock { .. }
+            | Self::SignerFailed(_)
             | Self::ConflictingAttempt(_) => Some(NextAction::Retry),
             Self::Blocked(_)
             | Self::SkippedAttempt { .. }

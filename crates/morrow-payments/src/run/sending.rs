@@ -1,5 +1,6 @@
 //! Signs and sends the attempts of a run, and records their outcomes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -13,7 +14,7 @@ use crate::account::InFlightGuard;
 use crate::decision::Attempt;
 use crate::engine::{Change, Outcomes};
 use crate::state_file::Durability;
-use crate::{PaymentStatus, Timestamp, UnknownResult};
+use crate::{Origin, PaymentStatus, Timestamp, UnknownResult};
 
 /// Takes the outcome of the order with an index.
 type OutcomeSender = mpsc::UnboundedSender<(usize, Outcome)>;
@@ -103,10 +104,8 @@ impl PaymentRun<'_> {
     /// some orders, and keeps a slow signer busy for only one more group.
     async fn sign_and_submit(&mut self, sender: OutcomeSender) -> Result<Vec<InFlightGuard>> {
         let (account, mut in_flight) = (&self.log.state_file.account, Vec::new());
-        for group in self
-            .list_open_indexes()
-            .chunks(account.get_signing_group_size())
-        {
+        let (indexes, group_size) = (self.list_open_indexes(), account.get_signing_group_size());
+        for group in indexes.chunks(group_size) {
             let _waiting = self.submissions.backlog.add_orders(group.len());
             // An id can have expired while the earlier groups were signed.
             let time = (!in_flight.is_empty())
@@ -117,7 +116,19 @@ impl PaymentRun<'_> {
             let signing = account
                 .clone()
                 .sign_orders(self.orders.clone(), attempts.collect());
-            let transfers = signing.await?;
+            let is_file = matches!(self.orders[group[0]].origin, Origin::File { .. });
+            let transfers = match signing.await {
+                // An error would hide the results of what was sent, also by another chunk of the file.
+                Err(error) if account.is_external() && (self.has_sent || is_file) => {
+                    let cause = Arc::new(UnknownResult::SignerFailed(format!("{error:#}")));
+                    for index in indexes.chunks(group_size).skip(in_flight.len()).flatten() {
+                        let (id, cause) = (Some(self.attempts[index].id), cause.clone());
+                        self.statuses[*index] = Some(PaymentStatus::Unknown { id, cause });
+                    }
+                    break;
+                }
+                result => result?,
+            };
             let exact = (transfers.iter())
                 .filter(|(index, _)| self.attempts[index].is_exact)
                 .map(|(index, it)| (it.to_ref(), &self.orders[*index].reference));

@@ -20,6 +20,33 @@ pub async fn open_predecessors(key: &AccountKey, genesis: &Genesis) -> Result<Ve
     open_ancestors(key, genesis, &mut Vec::new()).await
 }
 
+/// Creates an empty state file for each predecessor of `key` that has none, and returns whether it did.
+/// A predecessor's own command could not, once its token is gone.
+pub async fn adopt_missing_predecessors(key: &AccountKey, genesis: &Genesis) -> Result<bool> {
+    let (mut keys, mut tag_signatures) = (
+        read_predecessor_keys(key)?,
+        key.rotation.tag_signatures.clone(),
+    );
+    let mut has_adopted = false;
+    for _ in 0..MAX_PREDECESSOR_COUNT {
+        let Some((key, state_path, _)) = keys.pop() else {
+            break;
+        };
+        if !state_path.try_exists()? {
+            let payment_key = key.open_read_only_key(&mut tag_signatures)?;
+            let state_file =
+                StateFile::open(&state_path, payment_key, &genesis.to_network(), true)?;
+            if genesis.is_production() {
+                state_file.mark_as_backup().await?;
+            }
+            tracing::info!("rebuilding {} from the log", state_path.display());
+            has_adopted = true;
+        }
+        keys.extend(read_predecessor_keys(&key)?);
+    }
+    Ok(has_adopted)
+}
+
 /// Like [`open_predecessors`], and adds the signature of each one in a token to `tag_signatures`.
 async fn open_ancestors(
     successor: &AccountKey,

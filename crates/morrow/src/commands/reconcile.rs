@@ -19,7 +19,7 @@ use crate::client::account::AccountArguments;
 use crate::client::archive_file::ArchiveFile;
 use crate::client::connection::ConnectionArguments;
 use crate::client::result::read_receipt_file;
-use crate::client::rotation::open_predecessors;
+use crate::client::rotation::{adopt_missing_predecessors, open_predecessors};
 use crate::client::run_async;
 use crate::output::{print_json, print_line};
 
@@ -103,12 +103,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
         morrow_payments::defer_suspension()?;
         let account = &arguments.account;
         let (genesis, _) = arguments.connection.load_genesis()?;
+        let has_adopted = arguments.adopt_state == Some(network.id)
+            && adopt_missing_predecessors(&key, &genesis).await?;
         let predecessors = open_predecessors(&key, &genesis).await?;
-        let state_file = match arguments.adopt_state {
+        let adopt_state =
+            (arguments.adopt_state).filter(|_| !has_adopted || !account.get_state_path().exists());
+        let state_file = match adopt_state {
             Some(network_id) => account.adopt_state_file(&key, &network, network_id).await?,
             None => account.open_state_file(&key, &arguments.connection).await?,
         };
-        if arguments.adopt_state.is_some() && genesis.is_production() {
+        if adopt_state.is_some() && genesis.is_production() {
             state_file.mark_as_backup().await?;
         }
         state_file.synchronize_genesis(&genesis).await?;

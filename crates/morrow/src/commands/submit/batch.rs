@@ -95,7 +95,8 @@ pub async fn pay_file(payer: &Payer, mut file: OrderFile, is_json: bool) -> Resu
         .map(|chunk| async move { (payment.pay_chunk(chunk).await, chunk) });
     let mut pending: FuturesUnordered<_> = unstarted.by_ref().take(MAX_PENDING_CHUNKS).collect();
     while let Some((statuses, chunk)) = pending.next().await {
-        report.add_rows(chunk.get_orders().iter().zip(&statuses?));
+        let statuses = statuses.context("some rows may be paid, so run the same command again")?;
+        report.add_rows(chunk.get_orders().iter().zip(&statuses));
         // An outage then costs one timeout, and not one for each chunk.
         if report.first_failure.is_none() {
             pending.extend(unstarted.next());

@@ -317,6 +317,11 @@ fn successors_need_no_token_of_a_predecessor() {
         "keygen --output next.key {}",
         format_rotation("new")
     ));
+    network.run_script("rm old.key.state*");
+    let id = network.get_network().id;
+    token.run_json(&format!(
+        "reconcile --directory . --key next.key --adopt-state {id}"
+    ));
     for name in ["new.key", "next.key"] {
         let results = token.run_json(&command.replace("old.key", name));
         assert_eq!(results[0]["sequence"], expected);

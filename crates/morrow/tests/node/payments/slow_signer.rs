@@ -96,7 +96,12 @@ async fn signing_time_does_not_count_toward_the_timeout() {
 async fn transfers_are_sent_before_the_whole_batch_is_signed() {
     let network = TestNetwork::start(&[]);
     let payer = create_payer(&network, || bail!("the signer fails"));
-    payer.pay_orders(create_orders()).await.unwrap_err();
+    let statuses = payer.pay_orders(create_orders()).await.unwrap();
+    assert!(matches!(statuses[0], PaymentStatus::Paid { .. }));
+    assert!(matches!(
+        statuses[ORDER_COUNT - 1],
+        PaymentStatus::Unknown { .. }
+    ));
     let count_payments = || {
         let transfers = network.read_ordered_transfers();
         transfers.iter().filter(|it| it["amount"] == 77).count()
