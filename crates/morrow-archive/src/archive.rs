@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use morrow_crypto::{Digest, PublicKey};
+use morrow_crypto::{Curve, Digest, KeyError, PublicKey};
 use morrow_storage::ArchiveFrame;
-use morrow_types::{Network, TrustTable};
+use morrow_types::{LogVerifier, Network, TrustTable};
 use quick_cache::sync::Cache;
 use rangemap::{RangeMap, RangeSet};
 
@@ -51,6 +51,8 @@ pub struct Archive {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) network: Network,
     pub(crate) table: TrustTable,
+    /// Prepares the keys of `table`.
+    pub(crate) create_verifier: fn(TrustTable) -> std::result::Result<LogVerifier, KeyError>,
     pub(crate) signer: PublicKey,
     pub(crate) options: ArchiveOptions,
     /// A height selects its generation, so the blocks that a later one has abandoned are never read.
@@ -111,6 +113,7 @@ impl Archive {
             store,
             network,
             table: table.clone(),
+            create_verifier: LogVerifier::new,
             signer,
             options,
             generations: rows
@@ -120,6 +123,14 @@ impl Archive {
             tables: Cache::new(MAX_CACHED_RECORDS),
             frames: Cache::new(MAX_CACHED_FRAMES),
             state: Mutex::default(),
+        }
+    }
+
+    /// Verifies handovers on the curve `C` instead of BLS12-381, as the simulator must.
+    pub fn with_curve<C: Curve>(self) -> Self {
+        Self {
+            create_verifier: LogVerifier::for_curve::<C>,
+            ..self
         }
     }
 

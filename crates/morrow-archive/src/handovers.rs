@@ -3,7 +3,7 @@
 use std::sync::{Arc, PoisonError};
 
 use morrow_storage::ArchiveReader;
-use morrow_types::{Handover, LogVerifier};
+use morrow_types::Handover;
 use rangemap::RangeSet;
 
 use crate::Publisher;
@@ -32,7 +32,7 @@ impl Publisher {
         }
         let (archive, heights) = (&self.archive, builder.get_heights());
         let (network, directory) = (&archive.network, archive.get_directory(heights.start));
-        let verifier = LogVerifier::new(archive.table.clone())?;
+        let verifier = (archive.create_verifier)(archive.table.clone())?;
         let mut replaced_result = Ok(());
         for name in archive.store.list_directory(&directory)?.into_keys() {
             let Some(other) = parse_object_name(&name)

@@ -125,3 +125,18 @@ fn faulty_archives_give_no_wrong_answer_across_generations() {
         );
     }
 }
+
+/// The joiner lacks a handover that its repair needs, and looks for it in the adjoining objects.
+#[test]
+fn joiner_repairs_its_archive_across_a_handover() {
+    let report = run_recovery(RecoveryScenario {
+        seed: 28,
+        validators: 4,
+        uses_min_quorum: false,
+        has_archives: true,
+        has_changes: true,
+        behavior: None,
+        weaken: None,
+    });
+    assert!(report.violations.is_empty(), "{report:?}");
+}

@@ -45,13 +45,16 @@ pub(super) fn open_archive(
         ..ArchiveOptions::default()
     };
     let table = genesis.to_trust_table().expect("the table is valid");
-    Arc::new(Archive::new(
-        store,
-        genesis.to_network(),
-        &table,
-        key.public_key(),
-        options,
-    ))
+    Arc::new(
+        Archive::new(
+            store,
+            genesis.to_network(),
+            &table,
+            key.public_key(),
+            options,
+        )
+        .with_curve::<morrow_crypto::Model>(),
+    )
 }
 
 /// What a power cut erases of a member's archive.
