@@ -24,3 +24,16 @@ A repeat appends its attempt again. Otherwise it could be sent while the first r
 ## Format 7
 
 Release 0.5.0 would ignore a log when it enters a generation, so it must refuse the file. The conversion rewrites the summary and adds one table.
+
+## Cost
+
+`scripts/measure-gateway-capacity 100000:12 250000:12` ran three times for each version, alternately, on a 32-core AMD EPYC virtual machine whose host had other tenants. The third run with the log waited most for that host.
+
+| Offered for 12 s | | Without the log | With it |
+|---|---|---|---|
+| 100,000/s | Paid, in millions | 1.20, 0.97, 1.19 | 1.13, 1.17, 0.83 |
+| | p99, ms | 845, 1,188, 1,084 | 1,364, 1,241, 1,566 |
+| 250,000/s | Paid, in millions | 1.52, 1.49, 1.38 | 1.32, 1.08, 1.24 |
+| | p99, ms | 1,652, 1,464, 1,386 | 2,032, 3,508, 1,928 |
+
+The median capacity fell by 16%, from 124,000 to 104,000 payments a second. Lower rates were not measured.

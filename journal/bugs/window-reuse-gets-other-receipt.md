@@ -15,6 +15,9 @@ Nothing compared a request's creation time with the time of the recorded payment
 A payment or a lookup conflicts if the two are over a window apart, allowing a slot for a late payment. It also conflicts if the request's own payment may be forgotten and the recorded one is over ten minutes later,
 which is the shortest window, or if the state file has another payment of the reference that may be the request's.
 
+A review of that fix found that a payment's time is not enough: after a generation, two lost uses of one reference are repeated within minutes. A row that the file itself has sent therefore keeps its request's creation time, in 8 bytes.
+Another copy knows only the payment's time, so there a request within one window of a late payment still gets that receipt if the contents are equal.
+
 ## Options
 
 A bound of five minutes would refuse a retry with a fresh creation time, even without a window.
@@ -25,4 +28,4 @@ A reused reference conflicts until its earlier payment is forgotten.
 
 ## Test
 
-`request_never_gets_the_payment_of_another_use_of_its_reference`, and the simulation's lookups of reused references.
+`request_never_gets_the_payment_of_another_use_of_its_reference`, `late_repayment_does_not_answer_the_next_use_of_its_reference`, and the simulation's lookups of reused references.

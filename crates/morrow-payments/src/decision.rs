@@ -180,6 +180,7 @@ pub fn record_attempt(engine: &mut Engine, order: &Order, decision: Decision) ->
         reference: Some(order.reference.clone()),
         is_exact: true,
         unfinished_file: order.origin.get_file_time(),
+        created: (order.origin.get_creation_time()).filter(|_| engine.can_forget_payments()),
         is_deferred: engine.is_deferring,
         ..Entry::from_payment(engine.network_number, id, &order.payment)
     });

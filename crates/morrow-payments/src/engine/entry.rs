@@ -63,6 +63,8 @@ pub struct Entry {
     pub timestamp_ms: Option<u64>,
     /// The creation time of the file that sent it, until a run has paid all of that file.
     pub unfinished_file: Option<Timestamp>,
+    /// The creation time of its request, if this file has sent it under a reference window.
+    pub created: Option<Timestamp>,
     /// The other spellings that were sent under the attempt's id.
     pub competitors: BTreeMap<Box<str>, CompetingAttempt>,
     /// Whether this process has sent the transfer with the attempt only in its attempt log.
@@ -121,6 +123,7 @@ impl Entry {
             settlement: None,
             timestamp_ms: None,
             unfinished_file: None,
+            created: None,
             competitors: BTreeMap::new(),
             is_deferred: false,
         }

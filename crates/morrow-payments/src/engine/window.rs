@@ -46,7 +46,9 @@ impl Engine {
         // A request is sent until its window ends, and ordered until that slot ends.
         let slot_ms = self.account.schedule.get_length_ms();
         let is_outside_window = self.summary.reference_window_ms.is_some_and(|window_ms| {
-            is_created_before(window_ms.saturating_add(slot_ms))
+            // A payment can be much later than its request, as after an outage or a generation.
+            (entry.created).is_some_and(|it| it.0.abs_diff(created_ms) > window_ms)
+                || is_created_before(window_ms.saturating_add(slot_ms))
                 // The rule for files has a stricter test.
                 || (end_ms.saturating_add(window_ms) < created_ms && origin.get_file_time().is_none())
         });

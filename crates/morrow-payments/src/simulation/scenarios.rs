@@ -349,3 +349,17 @@ fn request_can_be_another_spelling_only_while_every_copy_remembers_the_first() {
         }
     ));
 }
+
+#[test]
+fn late_repayment_does_not_answer_the_next_use_of_its_reference() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let requests = [(); 2].map(|()| {
+        scenario.advance_time(30 * MINUTE_MS);
+        let request = scenario.create_request("rent");
+        scenario.pay_order(&request);
+        request
+    });
+    scenario.validators.start_generation(4, 10 * MINUTE_MS);
+    scenario.pay_order(&requests[0]);
+    scenario.assert_reuse_conflict(&requests[1]);
+}

@@ -3,8 +3,9 @@
 //! A backup from before the first use names no network, and equals the state file of a new key. The
 //! marker outlasts a restore of that backup.
 
-use std::fs;
+use std::fs::{self, Permissions};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -23,10 +24,11 @@ pub struct NetworkMarker {
 impl NetworkMarker {
     pub fn read_file(database_path: &Path, sender: PublicKey) -> Result<Self> {
         let path = database_path.with_added_extension("network");
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
+        let text = String::from_utf8_lossy(&bytes);
         let id_text = text.trim().strip_prefix(&format!("{sender} "));
         Ok(Self {
             network_id: id_text.and_then(|it| it.parse().ok()),
@@ -46,6 +48,9 @@ impl NetworkMarker {
         let replace_file = || {
             let mut file = NamedTempFile::new_in(self.path.with_file_name(""))?;
             writeln!(file, "{} {network_id}", self.sender)?;
+            // It has no secret, and root may write it for a gateway that runs as another user.
+            file.as_file()
+                .set_permissions(Permissions::from_mode(0o644))?;
             file.as_file().sync_all()?;
             file.persist(&self.path).map_err(|cause| cause.error)?;
             sync_parent_directory(&self.path)

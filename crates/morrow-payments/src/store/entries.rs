@@ -19,6 +19,7 @@ const HAS_FINGERPRINT: u16 = 1 << 4;
 const HAS_FIELD_DIGESTS: u16 = 1 << 5;
 const IS_PAID: u16 = 1 << 6;
 const HAS_NEW_CONTEXT: u16 = 1 << 7;
+const HAS_CREATION_TIME: u16 = 1 << 8;
 /// It is also a bit of a transfer's length.
 const HAS_NEW_SENDER: u16 = 1 << 15;
 
@@ -64,6 +65,7 @@ impl EntryCodec {
             (HAS_FIELD_DIGESTS, entry.field_digests.is_some()),
             (IS_PAID, entry.settlement.is_some()),
             (HAS_NEW_CONTEXT, new_context.is_some()),
+            (HAS_CREATION_TIME, entry.created.is_some()),
         ];
         (flags.iter().map(|(flag, is_set)| flag * u16::from(*is_set)))
             .sum::<u16>()
@@ -80,6 +82,7 @@ impl EntryCodec {
         write_present(entry.has_random_id().then_some(entry.tag), bytes)?;
         // `Reference::as_str` would omit the account.
         write_present(entry.reference.as_ref().map(|it| &*it.0), bytes)?;
+        write_present(entry.created, bytes)?;
         match entry.settlement {
             Some(settlement) => settlement.sequence.serialize(bytes),
             None => (entry.needs_proof, entry.unfinished_file, &entry.competitors).serialize(bytes),
@@ -117,6 +120,7 @@ impl EntryCodec {
         };
         entry.tag = read_present(has_flag(HAS_RANDOM_ID), bytes)?.unwrap_or(entry.tag);
         entry.reference = read_present(has_flag(HAS_REFERENCE), bytes)?.map(Reference);
+        entry.created = read_present(has_flag(HAS_CREATION_TIME), bytes)?;
         (entry.is_exact, entry.timestamp_ms) = (has_flag(IS_EXACT), timestamp_ms);
         if has_flag(IS_PAID) {
             entry.settlement = Some(Settlement {

@@ -83,3 +83,19 @@ async fn known_issue_foreign_write_lock_delays_no_job_after_a_million_changes() 
         "known issue: the job waits for the write lock"
     );
 }
+
+#[test]
+fn payment_under_a_reference_window_keeps_the_creation_time_of_its_request() {
+    let fixture = Fixture::load(4);
+    let (created, id) = fixture.run_transaction(|engine| {
+        engine.summary.reference_window_ms = Some(600_000);
+        let created = Timestamp(engine.get_cursor().timestamp_ms);
+        let order = Order {
+            origin: Origin::Request { created },
+            ..create_order("a", 1)
+        };
+        (created, Settlement::from(&pay_order(engine, &order)).id)
+    });
+    let entry = fixture.run_transaction(|it| it.get_entry(&crate::id::get_tag(&id)).unwrap());
+    assert_eq!(entry.unwrap().created, Some(created));
+}
