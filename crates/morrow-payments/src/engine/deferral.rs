@@ -131,7 +131,8 @@ impl Engine {
     }
 
     fn store_attempt(&mut self, attempt: Entry) -> Result<()> {
-        if !self.is_expired(&attempt) && !self.match_payment(&attempt)? {
+        // An expired attempt can still name a payment that is known only from the log.
+        if !self.match_payment(&attempt)? && !self.is_expired(&attempt) {
             self.attempts.record(attempt);
         }
         Ok(())

@@ -177,7 +177,12 @@ impl Engine {
         });
         for (text, mut payment) in named {
             match find_recorded_state(self, &Reference(text))? {
-                Some(ReferenceState::Paid(it)) if self.is_repayment(it.id, &payment) => continue,
+                Some(ReferenceState::Paid(it)) if self.is_repayment(it.id, &payment) => {
+                    if !self.has_earlier_request(it.id, &payment)? {
+                        continue;
+                    }
+                    payment.may_be_repaid = true;
+                }
                 Some(ReferenceState::Refused(_)) => payment.may_be_repaid = true,
                 _ => {}
             }
@@ -200,6 +205,20 @@ impl Engine {
     /// Returns false if the payment with `id` is an earlier use of the reference of `lost`.
     fn is_repayment(&self, id: TransferId, lost: &LostPayment) -> bool {
         self.get_last_block_ms(id) >= self.get_first_repayment_ms(lost)
+    }
+
+    /// Returns whether the payment with `id` was requested over a window before `lost` was sent. It may
+    /// then repay an earlier use of the reference.
+    fn has_earlier_request(&mut self, id: TransferId, lost: &LostPayment) -> Result<bool> {
+        let id_range = self.account.network.get_id_range(lost.id.get_created_ms());
+        let created = self
+            .find_payment(&crate::id::get_tag(&id))?
+            .and_then(|it| it.created);
+        Ok(
+            (created.zip(self.summary.reference_window_ms)).is_some_and(|(created, window_ms)| {
+                created.0.saturating_add(window_ms) < *id_range.start()
+            }),
+        )
     }
 
     /// Returns the earliest block time at which the current log can hold a payment that replaces `lost`.

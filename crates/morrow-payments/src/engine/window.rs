@@ -42,7 +42,11 @@ impl Engine {
             return Ok(None);
         };
         let (start_ms, end_ms) = self.get_order_times(entry).into_inner();
-        let is_created_before = |delay_ms| created_ms < self.subtract_log_time(start_ms, delay_ms);
+        // A generation's gap can hold several uses, which only a stored creation time tells apart.
+        let is_created_before = |delay_ms| match entry.created {
+            Some(_) => created_ms < self.subtract_log_time(start_ms, delay_ms),
+            None => created_ms < start_ms.saturating_sub(delay_ms),
+        };
         // A request is sent until its window ends, and ordered until that slot ends.
         let slot_ms = self.account.schedule.get_length_ms();
         let is_outside_window = self.summary.reference_window_ms.is_some_and(|window_ms| {

@@ -362,4 +362,39 @@ fn late_repayment_does_not_answer_the_next_use_of_its_reference() {
     scenario.validators.start_generation(4, 10 * MINUTE_MS);
     scenario.pay_order(&requests[0]);
     scenario.assert_reuse_conflict(&requests[1]);
+    assert_eq!(scenario.list_losses(), [("rent".to_owned(), true)]);
+}
+
+#[test]
+fn expired_attempt_of_an_imported_log_names_its_payment() {
+    let (mut scenario, order) = (Scenario::new(None), create_order("a"));
+    let unused_version = scenario.version.clone();
+    scenario.send_order(&order);
+    let log = crate::engine::LoggedAttempts {
+        attempts: scenario.run_job(|it| it.list_attempts().unwrap()),
+        is_complete: true,
+    };
+    scenario.version = unused_version;
+    scenario.advance_time(1);
+    scenario.advance_time(10 * MINUTE_MS);
+    scenario.run_job(|it| it.import_attempts(1, log, false).unwrap());
+    scenario.validators.start_generation(2, 1);
+    assert_eq!(scenario.list_losses(), [("a".to_owned(), false)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_listed_loss_from_just_after_the_last_kept_block_can_be_repeated() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    scenario.pay_order(&scenario.create_request("kept"));
+    scenario.advance_time(6 * MINUTE_MS);
+    let lost = scenario.create_request("lost");
+    scenario.pay_order(&lost);
+    scenario.advance_time(15 * MINUTE_MS);
+    scenario.validators.start_generation(2, 10 * MINUTE_MS);
+    assert_eq!(scenario.list_losses().len(), 1);
+    assert!(
+        matches!(scenario.send_order(&lost), Decision::Send(_)),
+        "known issue: the window refuses it"
+    );
 }

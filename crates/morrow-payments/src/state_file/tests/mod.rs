@@ -383,6 +383,8 @@ async fn restored_backup_from_before_the_first_use_is_refused_on_another_network
     for _ in 0..2 {
         assert_eq!(use_network(first_id).await, None);
     }
+    let marker = path.with_added_extension("network").metadata().unwrap();
+    assert_eq!(marker.permissions().mode() & 0o777, 0o644);
     assert_eq!(
         use_network(second_id).await,
         Some(crate::engine::BlockingCondition::OtherNetwork(first_id))
