@@ -4,11 +4,13 @@ A model that tested upgrades found it. After a restore of all validators under 0
 
 **Cause.** Blocks list recoveries only from release 0.4.0 on, and the segments came from that list.
 
-**Fix.** A recovery leaves a gap in block time, in which its abandoned blocks lie, and a split of the log at any height excludes no kept block. So the segments are also split at the 64 longest gaps. That is automatic if the lowest stored block precedes 0.4.0, which its clock state shows. Otherwise `prepare --exclude-unlisted-recoveries` requests it, also in a later generation.
+**Fix.** A recovery leaves a gap in block time, in which its abandoned blocks lie, and a split of the log at any height excludes no kept block. So the segments are also split at the 64 longest gaps. That is automatic if the lowest stored block precedes 0.4.0, which its proposal's version shows. Otherwise `prepare --exclude-unlisted-recoveries` requests it, also in a later generation.
 
 **Options.** Admins could name the heights, but few would know them exactly, and a wrong one would exclude nothing. Splitting every log was rejected: genesis does not show its release, and members that have lost their timestamps would need `--allow-other-segments` in every recovery. The check for protocol 6 cannot refuse such a log, because each joint restart leaves the same gap.
 
-**Cost.** Up to 64 further segments in the genesis file, and a read of all timestamps in `prepare` and `approve`. Approvers of release 0.5.0 refuse such a proposal.
+**A regression.** My first test of the release read the flag for deadlines, which starts with 0.5.0. A model that attacked the fix showed that every log from 0.4.x then got segments, and that members who had pruned block 1 refused them for its view. That bound now has no view.
+
+**Cost.** On such a log, an example ledger without stored block times needs a backup or a replay after a withdrawal. Up to 64 further segments in the genesis file, and a read of all timestamps in `prepare` and `approve`. Approvers of release 0.5.0 refuse such a proposal.
 
 **Open.** Nothing tells the admins that they need a generation. A gap whose timestamps a release before 0.4.0 has pruned stays undetected, and so does one across which block time did not jump.
 

@@ -13,11 +13,13 @@ use std::collections::BTreeSet;
 
 use morrow_storage::{BlockReader, StorageError};
 use morrow_types::{
-    Checkpoint, ClockState, Height, KeptSegment, LogHeader, Network, SegmentBound, View,
+    Checkpoint, ClockState, Height, KeptSegment, LogHeader, Network, ProposalVersion, SegmentBound,
+    View,
 };
 
 /// Each adds a segment to the genesis file.
 const MAX_OUTAGE_COUNT: usize = 64;
+const MAX_PROPOSAL_SEARCH_COUNT: u64 = 1024;
 const TIMESTAMPS_PER_READ: u64 = 1 << 16;
 
 /// Returns the heights from which the listed recoveries have resumed, unless a generation has
@@ -37,15 +39,22 @@ fn skip_damaged_block<T>(
     }
 }
 
-/// Returns whether the lowest stored block shows that a release before 0.4.0 has run this generation.
+/// Returns whether the lowest stored blocks show that a release before 0.4.0 has run this generation.
 pub(crate) fn may_have_unlisted_recovery(
     network: &Network,
     reader: &BlockReader,
 ) -> Result<bool, StorageError> {
-    let chunk = skip_damaged_block(reader.read_chunk(reader.get_first_stored_height(), 0))?;
-    Ok(network.generation == network.id
-        && chunk
-            .is_some_and(|it| !ClockState::decode(network, &it.lane_indexes).enforces_deadlines))
+    if network.generation != network.id {
+        return Ok(false);
+    }
+    // Only the proposal names its version, and a fetched block has none.
+    for offset in 0..MAX_PROPOSAL_SEARCH_COUNT {
+        let height = reader.get_first_stored_height().plus(offset);
+        if let Some(finality) = skip_damaged_block(reader.read_finality(height))? {
+            return Ok(finality.proposal.version < ProposalVersion::V4);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the last height before each of the longest outages up to `last_height`.
@@ -126,6 +135,7 @@ pub(crate) fn read_segments(
         false if recovery_heights.is_empty() => return Ok(Vec::new()),
         false => BTreeSet::new(),
     };
+    let omits_first_view = splits_at_outages && recovery_heights.first() != Some(&Height(0));
     let (mut segments, mut first_height) = (Vec::new(), Height(1));
     for last_height in recovery_heights.into_iter().chain([tip.height]) {
         if first_height > last_height {
@@ -133,6 +143,9 @@ pub(crate) fn read_segments(
         }
         let KeptSegment { mut first, last } =
             read_segment(reader, (first_height, last_height), tip)?;
+        if omits_first_view && first_height == Height(1) {
+            first.view = View(0);
+        }
         // These bounds keep the outer views, so members with different retention periods agree.
         for &height in outage_heights.range(first_height..last_height) {
             let last = read_timestamp_bound(reader, SegmentBound { height, ..last })?;

@@ -383,13 +383,12 @@ fn archive_waives_only_the_retained_blocks_that_it_has() {
 }
 
 /// Returns 80 blocks with an outage after [`KEPT_HEIGHT`], and a block that it has abandoned.
-fn create_recovered_chain(is_listed: bool, enforces_deadlines: bool) -> (Chain, LogHeader) {
+fn create_recovered_chain(is_listed: bool, version: ProposalVersion) -> (Chain, LogHeader) {
     let [mut abandoned, mut chain] = [(); 2].map(|()| create_chain(0));
     for chain in [&mut abandoned, &mut chain] {
-        if enforces_deadlines {
-            chain.enforce_deadlines();
-        }
-        chain.add_blocks(KEPT_HEIGHT as usize, 2, INTERVAL_MS);
+        chain.proposal_version = version;
+        chain.add_block(INTERVAL_MS);
+        chain.add_blocks(KEPT_HEIGHT as usize - 1, 2, INTERVAL_MS);
     }
     abandoned.add_blocks(2, 1, INTERVAL_MS);
     if is_listed {
@@ -447,14 +446,14 @@ fn assert_excludes_only(generation: Generation, chain: &Chain, abandoned: &LogHe
 
 #[test]
 fn generation_excludes_the_blocks_that_a_pruned_recovery_has_abandoned() {
-    let (chain, abandoned) = create_recovered_chain(true, true);
+    let (chain, abandoned) = create_recovered_chain(true, ProposalVersion::V4);
     let generation = propose_from_disk(&create_pruned_disk(&chain, 1), RECOVERY_MS);
     assert_excludes_only(generation, &chain, &abandoned);
 }
 
 #[test]
 fn recovery_without_a_bound_needs_consent_unless_one_report_has_it() {
-    let (chain, abandoned) = create_recovered_chain(true, true);
+    let (chain, abandoned) = create_recovered_chain(true, ProposalVersion::V4);
     let wiped_disk = create_pruned_disk(&chain, 20);
     let mut reports = [0, 1, 2].map(|id| create_report(&wiped_disk, id, false));
     assert!(matches!(
@@ -469,13 +468,30 @@ fn recovery_without_a_bound_needs_consent_unless_one_report_has_it() {
 
 #[test]
 fn generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned() {
-    let (chain, abandoned) = create_recovered_chain(false, false);
-    let generation = propose_from_disk(&create_disk_with_blocks(&chain), RECOVERY_MS);
+    let propose_from_whole_log = |chain: &Chain| {
+        let disk = MemoryDisk::new();
+        let mut opened = start_validator(&disk, &deal_genesis().0, create_small_options());
+        write_records(&mut opened, &[DataRecord::Block(chain.blocks[0].clone())]);
+        write_blocks(&mut opened, chain, 2..=80);
+        drop(opened);
+        propose_from_disk(&disk, RECOVERY_MS)
+    };
+    // Release 0.4.0 would have listed a recovery.
+    let (chain, _) = create_recovered_chain(false, ProposalVersion::V4);
+    assert_eq!(propose_from_whole_log(&chain).kept_segments, []);
+
+    let (chain, abandoned) = create_recovered_chain(false, ProposalVersion::V3);
+    let (generation, disk) = (
+        propose_from_whole_log(&chain),
+        create_pruned_disk(&chain, 1),
+    );
+    assert_eq!(
+        generation.kept_segments,
+        create_report(&disk, 0, true).segments
+    );
     assert_excludes_only(generation, &chain, &abandoned);
 
-    // No stored block shows the earlier release.
-    let (chain, abandoned) = create_recovered_chain(false, true);
-    let disk = create_pruned_disk(&chain, 1);
+    // No block of this disk shows the earlier release.
     assert_eq!(propose_from_disk(&disk, RECOVERY_MS).kept_segments, []);
     let reports = [0, 1, 2, 3].map(|id| create_report(&disk, id, id < 2));
     let generation = propose_from_reports(&reports, false).unwrap();
