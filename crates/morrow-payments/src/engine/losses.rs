@@ -28,7 +28,7 @@ pub struct LostPayment {
     pub height: Option<Height>,
     /// The sequence number in the withdrawn receipt.
     pub sequence: Option<u64>,
-    /// Set if a reference window may have forgotten a later payment of the reference.
+    /// Set if the log may have a payment of the reference that is forgotten, or in skipped blocks.
     #[serde(skip)]
     pub may_be_repaid: bool,
 }
@@ -162,7 +162,8 @@ impl Engine {
                 (None, None) => payments.push(payment),
             }
         }
-        // Only the log shows that a payment below every generation is lost, so a skip leaves it unknown.
+        // Only the log shows that an attempt, or a payment below every generation, is lost. So a skip
+        // leaves it unknown.
         let attempts = self.list_attempts()?.into_iter();
         let skipped_ids =
             HashSet::<_>::from_iter(attempts.filter(|it| it.needs_proof).map(|it| it.id));
@@ -172,6 +173,7 @@ impl Engine {
             .map(|it| it.height)
             .min();
         named.retain(|_, it| {
+            it.may_be_repaid |= it.height.is_none() && skipped_ids.contains(&it.id);
             let is_below_generations = it.height.is_some() && it.height < first_withdrawn_height;
             !(is_below_generations && skipped_ids.contains(&it.id))
         });

@@ -398,3 +398,20 @@ fn known_issue_listed_loss_from_just_after_the_last_kept_block_can_be_repeated()
         "known issue: the window refuses it"
     );
 }
+
+#[test]
+fn attempt_whose_blocks_are_skipped_after_a_generation_is_unknown_and_not_lost() {
+    let mut scenario = Scenario::new(None);
+    scenario.send_order(&create_order("a"));
+    scenario.validators.start_generation(0, 1);
+    assert_eq!(scenario.list_losses().len(), 1);
+    scenario.validators.append_block(1, || true);
+    let account = Account::new(&scenario.key, &scenario.validators.network).unwrap();
+    let next_height = Height(scenario.validators.log.len() as u64 + 1);
+    let skip = |it: &mut Engine| it.skip_blocks(next_height).unwrap();
+    assert!(
+        Process::start(account, &scenario.version).run_transaction(&mut scenario.version, skip)
+    );
+    assert_eq!(scenario.list_losses(), [("a".to_owned(), true)]);
+    assert_eq!(scenario.run_job(|it| it.list_attempts().unwrap().len()), 1);
+}
