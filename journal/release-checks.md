@@ -5,7 +5,7 @@ These are the recorded runs of 0.4.0 and 0.3.0, failures included. [Testing](../
 ## Release 0.4.0
 
 Models ran these on one machine with 32 cores, mostly at a load average above 100. Those that ran real processes had written none of the fixes.
-After 8ad1ee4, whose code equals a2cc93c, only one rule for references has changed. The last testers still found new bugs, and the [known issues](../docs/reference/known-issues.md) list the open ones.
+After 8ad1ee4, whose code equals a2cc93c, only one rule for references has changed. The last testers still found new bugs, and the [known issues](../README.md#known-issues) list the open ones.
 
 | Check | Commit | Result |
 |---|---|---|

@@ -1,4 +1,4 @@
-//! Open bugs. Each test asserts a promise that does not hold yet; `docs/reference/known-issues.md` lists them.
+//! Open bugs. Each test asserts a promise that does not hold yet; the README lists them.
 
 mod common;
 
