@@ -54,9 +54,9 @@ retention period needs `--skip-pruned` once if the sender index does not reach b
 
 `state_file_that_has_read_lost_blocks_is_refused`. It fails against the binary of release 0.3.0.
 `lost_blocks_are_noticed_after_their_heights_are_pruned` and `file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_it` cover the other cases.
-`uncertified_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` edits the state file to make the two heights equal.
-`uncertified_loss_is_noticed_without_the_timestamp_of_the_last_transfer` runs it for a file that is like a converted one.
-The expected failure `known_issue_uncertified_loss_is_noticed_after_validators_are_wiped` first wipes three of four validators in turn.
+`undeclared_loss_is_noticed_despite_a_pruned_payment_at_the_same_height` edits the state file to make the two heights equal.
+`undeclared_loss_is_noticed_without_the_timestamp_of_the_last_transfer` runs it for a file that is like a converted one.
+`undeclared_loss_is_noticed_after_validators_are_wiped`, which was then an expected failure, first wipes three of four validators in turn.
 
 ## With generations
 

@@ -4,4 +4,4 @@ A model that stalled a gateway's link around a handover found it. The token was 
 
 Both now check the token's member against the epoch of their result, as block streams do.
 
-No test of the project holds the follower back while a search passes. The fix was checked with the tester's script only.
+No test of the project holds the follower back while a search passes. The fix was checked only on real processes, with the stalled link that showed the bug.

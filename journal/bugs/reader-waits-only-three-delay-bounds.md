@@ -1,6 +1,6 @@
 # A reader with an old genesis file waited only three delay bounds
 
-A model found it by reading this journal. Once more than a third of its list was ready, a reader gave the others only 0.3 to 1 s to show a later group key.
+A model that read this journal found it. Once more than a third of its list was ready, a reader gave the others only 0.3 to 1 s to show a later group key.
 An old list can name many departed members. With two of four nodes on a retired key and the others 2 s away, both clients accepted a forged block.
 
 The short wait now applies only once two thirds of the list are ready. Below that, every node gets 5 s. A network with at most f silent validators loses nothing.

@@ -1,6 +1,6 @@
 # Retired shares forge receipts at their own heights
 
-**This is open.** A model found it by reading [the design of fresh keys](../fresh-group-keys.md). A height selects its key, so a quorum of retired shares can certify another header for any height below their handover.
+**This is open.** A model that read [the design of fresh keys](../fresh-group-keys.md) found it. A height selects its key, so a quorum of retired shares can certify another header for any height below their handover.
 One listed node with those shares makes a client with a current genesis file accept it. `known_issue_retired_key_forges_no_receipt_at_one_of_its_own_heights` shows that.
 
 ## The attempt
