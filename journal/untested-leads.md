@@ -36,3 +36,32 @@ These were refuted:
 | A forgotten vote raises a false twin. | None appeared in 27 recoveries. A recovery moves the views above every forgotten vote. |
 | Heartbeats of a block stream have no rate limit. | By reading, `limit_heartbeat_rate` allows 100 a second. |
 | `--assume-unpaid` misses a spelling that 0.3.0 sent under the same id. | By reading, not if the ledger lacks the id, which the flag now confirms. |
+
+## Leads from the tests of release 0.5.1
+
+Models that tested 0.5.0 and the fixes noted these. They come from reading unless stated, and none has been tried since.
+
+| Area | Lead |
+|---|---|
+| Payments | A crash during the first open of a backup loses the mark that makes its first file wait. |
+| Payments | A restore deletes the surviving attempt logs without importing them. |
+| Payments | The conflicting second use of a reused reference leaves `lost_payments` although it is unpaid. |
+| Payments | `--ignore-unknown-ids` turns off a token's guard against unknown ids for good. |
+| Payments | A file whose signing spans four slots fails with "not ordered in 4 attempts". Seen once, with short slots. |
+| Payments | A PIN file with a byte order mark may cost a login attempt. |
+| Archive | `archive receipt` derives `absent` from unverified lane indexes. |
+| Archive | `archive upload` and the restore in `recover prepare` do not check that a handover's links are complete. |
+| Archive | An unreadable `damage` object fails every poll. |
+| Recovery | The loss of both `votes.log` and `epochs.log` after a change of keys may abandon current blocks. |
+| Recovery | If only one member has an archive, the others cannot fetch the blocks below its restored window, and `approve` keeps refusing. Seen once. |
+| Recovery | An altered object of unchanged size passes `approve`. |
+| Recovery | Without a kept block, `kept_segments` is unchecked, and could push the genesis file past its limit. |
+| Recovery | A generation silently cancels a scheduled change. |
+| Keys | A removed member's `backup_command` may not run again after the erasure. A hung one blocks a change for ten minutes. |
+| Keys | A short failure to unseal advises deleting an intact pending share. Seen once. |
+| Keys | `member-records/` could fill a small key volume. SIGTERM while votes are withheld exited with 1 once. |
+| Catch-up | With pruning peers, a joiner was not whole for 117 s beside one `stall-downloads` member. Seen once. |
+| Clients | The Java example may pay a message that is quoted outside any `Document`. |
+| Clients | A hung database may double the sink's timeout. |
+| Clients | A search beyond the log without a quorum says "cannot determine the current members", which misleads. |
+| Proxies | A local user could bind HAProxy's abstract socket before it starts. |

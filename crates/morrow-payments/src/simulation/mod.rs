@@ -25,7 +25,7 @@ use crate::{
     LostPayment, Order, Origin, Payment, PaymentPolicy, ReferenceState, Settlement, Timestamp,
 };
 
-const SEED_COUNT: u64 = 1000;
+const SEED_COUNT: u64 = 2000;
 const STEP_COUNT: usize = 600;
 /// Each file has two gateways and a command.
 const PROCESSES_PER_FILE: usize = 3;
@@ -328,8 +328,9 @@ impl Simulation {
             let listed = engine.list_lost_payments(Vec::new())?;
             for (receipt, is_stored) in expected {
                 let reference = self.get_order(&receipt.transfer).reference.as_str();
+                let needs_id = is_stored && self.iter_uses(reference).count() == 1;
                 let is_match = |it: &LostPayment| {
-                    it.reference.as_deref() == Some(reference)
+                    (!needs_id && it.reference.as_deref() == Some(reference))
                         || (is_stored && it.id == receipt.transfer.to_ref().get_id())
                 };
                 let is_forgotten = !is_stored
