@@ -10,4 +10,4 @@ A model that tested upgrades found it. A gateway of 0.4.1 had read a payment tha
 
 **Open.** A file that has stored neither still reports the conflict, which does say that the reference is paid. A gateway stores receipts by default.
 
-**Test.** `converted_digest_that_includes_a_deadline_is_no_conflict`.
+**Test.** `converted_digest_that_includes_a_deadline_is_no_conflict`. The expected failure `known_issue_converted_digest_without_a_stored_receipt_is_no_conflict` shows what stays open.

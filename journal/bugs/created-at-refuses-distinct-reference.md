@@ -20,4 +20,4 @@ A later request still conflicts, and the manual says so. A gateway without a win
 
 ## Test
 
-`request_can_be_another_spelling_only_while_every_copy_remembers_the_first`, and the simulation with spellings and windows.
+`request_can_be_another_spelling_only_while_every_copy_remembers_the_first`, and the simulation with spellings and windows. The expected failure `known_issue_later_request_can_be_another_spelling_of_a_paid_reference` shows what stays open.

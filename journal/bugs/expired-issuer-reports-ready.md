@@ -38,4 +38,4 @@ A model showed that price on real processes again. A validator does know what it
 
 ## Tests
 
-`expired_issuer_ends_readiness_if_the_own_record_names_only_its_root`, `reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_is_logged` and `anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires`.
+`expired_issuer_ends_readiness_if_the_own_record_names_only_its_root`, `reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_is_logged` and `anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires`. The expected failure `known_issue_expired_issuer_ends_readiness_without_an_own_record` shows the open case for a validator.

@@ -11,4 +11,6 @@ No validator can recognize a certificate without that attribute, so the approval
 | Name the joiner's exact id | A rival change can take that id, and the certificate would then follow the wrong member. |
 | End the access at the next handover | The joiner still waits for its epoch with that certificate, and any other change would cut it off. |
 
-Test: `sponsored_certificate_ends_with_the_removal_of_its_joiner`.
+Open: a sponsored certificate without that attribute keeps its access after the joiner's removal, until the sponsor drops it.
+
+Test: `sponsored_certificate_ends_with_the_removal_of_its_joiner`. The expected failure `known_issue_unmarked_sponsored_certificate_ends_with_the_removal_of_its_joiner` shows what stays open.

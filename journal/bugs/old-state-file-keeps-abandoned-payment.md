@@ -12,4 +12,4 @@ A model that tested upgrades found it. A recovery of 0.4.1 had abandoned the blo
 
 **Open.** If release 0.3.0 or later has already read the log again, an undecided row stays paid, because the file does not record which rows that read has confirmed. That needs a recovery within the lifetime of the payment's id.
 
-**Test.** `row_without_an_anchor_is_lost_only_once_the_log_lacks_it`.
+**Test.** `row_without_an_anchor_is_lost_only_once_the_log_lacks_it`. The expected failure `known_issue_abandoned_row_without_an_anchor_is_withdrawn_after_a_read_of_the_log` shows what stays open.

@@ -22,6 +22,10 @@ A setting that accepts the risk would keep the fault. Exiting after a later fail
 
 A validator with read-only keys needs `id_directory` before its upgrade.
 
+## Open
+
+An id directory that is on a disk, but is emptied at each start, only causes a warning. A snapshot or an earlier volume of the data then goes unnoticed, and the validator can vote twice. A copy of the files is still detected by its creation time.
+
 ## Test
 
-`read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade` and `votes_are_withheld_while_the_id_directory_is_unavailable` in `crates/morrow/tests/node/startup.rs`. The first replaces a test that required such a validator to vote.
+`read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade` and `votes_are_withheld_while_the_id_directory_is_unavailable` in `crates/morrow/tests/node/startup.rs`. The first replaces a test that required such a validator to vote. The expected failure `known_issue_restored_data_directory_is_lost_state_with_an_emptied_id_directory` shows what stays open.

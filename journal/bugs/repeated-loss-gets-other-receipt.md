@@ -10,6 +10,6 @@ A generation withdrew two uses of one reference. The first repeat was paid, and 
 
 **Cost.** The second use needs another reference, and another copy answers an old repaid request with a conflict.
 
-**Limit.** A copy that knows a late payment only from the log still gives its receipt to an equal request that was created within a window of that block. The simulation does not check lookups of a reused reference once a generation has withdrawn one of its uses.
+**Open.** A copy that knows a late payment only from the log still gives its receipt to an equal request that was created within a window of that block. The simulation does not check lookups of a reused reference once a generation has withdrawn one of its uses.
 
-**Test.** `late_repayment_does_not_answer_the_next_use_of_its_reference`.
+**Test.** `late_repayment_does_not_answer_the_next_use_of_its_reference`. The expected failure `known_issue_late_payment_from_the_log_does_not_answer_the_next_use_of_its_reference` shows what stays open.

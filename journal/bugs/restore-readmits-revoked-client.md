@@ -13,4 +13,6 @@ If the key directory is an old backup as well, no machine knows of the revocatio
 
 Cost: synced writes in the key directory, at most one a minute for each other member. A read-only key directory gets a warning.
 
-Test: `key_directory_keeps_the_latest_record_for_a_restored_data_directory`.
+Open: if the key directories are restored too, or are read-only, a revoked certificate has access until its member publishes again.
+
+Test: `key_directory_keeps_the_latest_record_for_a_restored_data_directory`. The expected failure `known_issue_replaced_record_does_not_return_with_a_restored_key_directory` shows the restored case.

@@ -14,4 +14,4 @@ A model that tested upgrades found it. After a restore of all validators under 0
 
 **Open.** Nothing tells the admins that they need a generation. A gap whose timestamps a release before 0.4.0 has pruned stays undetected, and so does one across which block time did not jump.
 
-**Test.** `generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned`.
+**Test.** `generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned`. The expected failure `known_issue_generation_excludes_the_blocks_of_an_unlisted_recovery_without_timestamps` shows the gap without timestamps.

@@ -10,6 +10,8 @@
 
 **Rejected.** The key directory may be read-only.
 
-**Cost.** After a real loss of every object, the operator deletes that file. A node that has also lost its data directory cannot tell an unmounted volume from a new archive.
+**Cost.** After a real loss of every object, the operator deletes that file.
 
-**Test.** Node `directory_that_has_lost_every_object_is_refused_until_the_marker_is_deleted`.
+**Open.** A node that has also lost its data directory cannot tell an unmounted volume from a new archive. It uploads below the mount point, and prunes those blocks.
+
+**Test.** Node `directory_that_has_lost_every_object_is_refused_until_the_marker_is_deleted`. The expected failure `known_issue_unmounted_volume_is_refused_after_a_wipe_of_the_data_directory` shows what stays open.

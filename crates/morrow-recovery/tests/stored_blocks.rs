@@ -497,3 +497,18 @@ fn generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned() {
     let generation = propose_from_reports(&reports, false).unwrap();
     assert_excludes_only(generation, &chain, &abandoned);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_generation_excludes_the_blocks_of_an_unlisted_recovery_without_timestamps() {
+    let (chain, abandoned) = create_recovered_chain(false, ProposalVersion::V3);
+    // It has no timestamp of the outage, as after pruning by a release before 0.4.0.
+    let disk = create_pruned_disk(&chain, 20);
+    let reports = [0, 1, 2, 3].map(|id| create_report(&disk, id, true));
+    let generation = propose_from_reports(&reports, false).unwrap();
+    let table = sign_generation(generation).to_trust_table().unwrap();
+    assert!(
+        table.excludes_header(&abandoned),
+        "known issue: the receipts of the abandoned block still verify"
+    );
+}

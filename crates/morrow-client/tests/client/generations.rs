@@ -429,3 +429,24 @@ async fn last_block_of_an_unready_node_confirms_nothing_when_the_clock_passes_it
         "{result:?}"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_withdrawn_block_is_refused_when_the_clock_passes_its_own_time() {
+    let mock = MockNetwork::start(&[ISOLATED, Stopped, Stopped, Stopped]).await;
+    append_transfers(&mock);
+    start_generation(&mock);
+    let client = mock.create_client(ClientConfig::default());
+    let mut header = mock.log.lock().unwrap().previous_blocks[2].certified.header;
+    let result = client.check_header(&header).await;
+    assert!(
+        matches!(result, Err(ClientError::UnconfirmedGeneration)),
+        "{result:?}"
+    );
+    // `check_header` verifies no signature, so this equals a local clock at the block's time.
+    header.timestamp_ms = get_unix_ms();
+    assert!(
+        client.check_header(&header).await.is_err(),
+        "known issue: a block near the local clock needs no check of its generation"
+    );
+}

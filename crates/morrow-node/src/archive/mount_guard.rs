@@ -82,4 +82,23 @@ mod tests {
         std::fs::remove_file(data.path().join(MARKER_NAME)).unwrap();
         guard.check_directory().unwrap();
     }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_unmounted_volume_is_refused_after_a_wipe_of_the_data_directory() {
+        let [archive, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let check = || MountGuard::new(archive.path().to_owned(), data.path()).check_directory();
+        let generation = archive.path().join(Digest([1; 32]).to_string());
+        std::fs::create_dir(&generation).unwrap();
+        check().unwrap();
+        std::fs::remove_dir(&generation).unwrap();
+        check().unwrap_err();
+
+        std::fs::remove_dir_all(data.path()).unwrap();
+        std::fs::create_dir(data.path()).unwrap();
+        assert!(
+            check().is_err(),
+            "known issue: uploads to the empty mount point are allowed"
+        );
+    }
 }

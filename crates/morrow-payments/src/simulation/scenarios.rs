@@ -351,6 +351,21 @@ fn request_can_be_another_spelling_only_while_every_copy_remembers_the_first() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_later_request_can_be_another_spelling_of_a_paid_reference() {
+    let mut scenario = Scenario::new(None);
+    scenario.pay_order(&scenario.create_request("42"));
+    scenario.advance_time(6 * MINUTE_MS);
+    match scenario.send_order(&scenario.create_request("0042")) {
+        Decision::Refused {
+            refusal: Refusal::ForbiddenSpelling(_),
+            ..
+        } => panic!("known issue: reference 0042 conflicts with reference 42"),
+        decision => assert!(matches!(decision, Decision::Send(_))),
+    }
+}
+
+#[test]
 fn late_repayment_does_not_answer_the_next_use_of_its_reference() {
     let mut scenario = Scenario::new(Some(WINDOW_MS));
     let requests = [(); 2].map(|()| {
@@ -363,6 +378,25 @@ fn late_repayment_does_not_answer_the_next_use_of_its_reference() {
     scenario.pay_order(&requests[0]);
     scenario.assert_reuse_conflict(&requests[1]);
     assert_eq!(scenario.list_losses(), [("rent".to_owned(), true)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_late_payment_from_the_log_does_not_answer_the_next_use_of_its_reference() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let unused_version = scenario.version.clone();
+    let first = scenario.create_request("rent");
+    scenario.advance_time(9 * MINUTE_MS);
+    let settlement = scenario.pay_order(&first);
+    scenario.advance_time(3 * MINUTE_MS);
+    let second = scenario.create_request("rent");
+    scenario.assert_reuse_conflict(&second);
+
+    scenario.version = unused_version;
+    assert!(
+        !matches!(scenario.send_order(&second), Decision::Paid(it) if it == settlement),
+        "known issue: the copy returns the first request's payment"
+    );
 }
 
 #[test]

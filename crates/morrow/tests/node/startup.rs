@@ -232,6 +232,36 @@ fn votes_are_withheld_while_the_id_directory_is_unavailable() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_restored_data_directory_is_lost_state_with_an_emptied_id_directory() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir ids");
+    network.edit_config(0, |it| it.id_directory = Some("../ids".into()));
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.wait_for_metric(0, "morrow_voting", 1.0);
+    network.wait_for_renewal("ids");
+    network.stop_validator(0, Signal::TERM);
+    // A copy would be detected by its creation time, unlike a snapshot or a returned volume.
+    network.run_script("mv validator-0/data saved");
+    network.start_validators(0..1);
+    // A renewal follows only a vote, which the saved directory lacks.
+    network.wait_for_renewal("ids");
+    stop_all(&mut network, Signal::KILL);
+
+    network.run_script("rm -r ids validator-0/data; mkdir ids; mv saved validator-0/data");
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, "the id directory has no record of the earlier votes");
+    wait_until("validator 0 serves HTTP", || {
+        network.get_http(0, "/healthz").is_some()
+    });
+    let status = network.get_http(0, "/status.json").unwrap().1;
+    assert!(
+        status.contains("the vote log was lost"),
+        "known issue: validator 0 trusts the outdated vote log"
+    );
+}
+
+#[test]
 fn start_syncs_the_installed_files_before_it_votes() {
     for name in ["validator.key", "config.toml", "genesis.json"] {
         let (mut network, shim) = (TestNetwork::initialize(&[]), DiskShim::compile());

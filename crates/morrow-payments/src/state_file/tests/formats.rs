@@ -99,3 +99,22 @@ fn converted_digest_that_includes_a_deadline_is_no_conflict() {
         assert_ne!(describe_decision(engine, &order), "paid");
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_converted_digest_without_a_stored_receipt_is_no_conflict() {
+    let fixture = Fixture::load(5);
+    let order = fixture.read_orders().remove(4);
+    fixture.run_transaction(|engine| {
+        let Decision::Paid(paid) = decision::decide_order(engine, &order).unwrap() else {
+            panic!("reference {} was lost", order.reference);
+        };
+        let tag = crate::id::get_tag(&paid.id);
+        let entry = engine.get_entry(&tag).unwrap().unwrap();
+        assert!(entry.transfer.is_none() && engine.get_receipt(paid).unwrap().is_none());
+        // It differs from today's digest of the payment, as one with a deadline does.
+        engine.replace_entry(entry, |it| it.digest = [0; 16]);
+        let decision = describe_decision(engine, &order);
+        assert_eq!(decision, "paid", "known issue: the equal request conflicts");
+    });
+}

@@ -536,6 +536,25 @@ async fn row_without_an_anchor_is_lost_only_once_the_log_lacks_it() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_abandoned_row_without_an_anchor_is_withdrawn_after_a_read_of_the_log() {
+    let fixture = Fixture::load(4);
+    let payments = sign_payments(&fixture);
+    let mut model = Model::new(&fixture, &payments[..2], 0);
+    model.add_converted_payments(false).await;
+    let (abandoned, _) = model.log.pop().unwrap().payment.unwrap();
+    (0..2).for_each(|_| drop(model.append_block(false)));
+    model.read_log(model.log.len()).await.unwrap();
+    (model.start_generation(0, split_log(&model.log, 3)).await).unwrap();
+    model.read_log(model.log.len()).await.unwrap();
+    let decision = decide_order(&model.state_file, &abandoned).await;
+    assert!(
+        !matches!(decision, Decision::Paid(_)),
+        "known issue: the payment of abandoned block 4 stays acknowledged"
+    );
+}
+
+#[tokio::test]
 async fn stored_receipt_proves_that_a_converted_row_is_kept() {
     let fixture = Fixture::load(4);
     let payments = sign_payments(&fixture);

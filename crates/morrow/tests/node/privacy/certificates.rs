@@ -322,6 +322,21 @@ fn expired_issuer_ends_readiness_if_the_own_record_names_only_its_root() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn known_issue_expired_issuer_ends_readiness_without_an_own_record() {
+    check_expired_issuer(async |network, client| {
+        assert!(client.get_status().await.is_err());
+        network.wait_for_log(0, "a client has refused the server certificate");
+        let response = network.get_http(0, "/readyz");
+        assert!(
+            response.is_some_and(|(code, reason)| code == 503 && reason.contains("certificate")),
+            "known issue: /readyz does not report the expired issuer"
+        );
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires() {
     let tls = TlsNetwork::initialize();

@@ -30,6 +30,15 @@ fn create_client_from(
     tls.create_connector(&certificate, &key.serialize_pem())
 }
 
+/// Like [`create_client`], for a certificate of member 1 that also names `joiner_id`.
+fn create_sponsored_client(tls: &TlsNetwork, name: &str, joiner_id: usize) -> Connector {
+    let mut parameters = CertificateParams::default();
+    // rcgen keeps one value of each `DnType`, so this names the OU attribute by its identifier.
+    let unit = DnType::CustomDnType(vec![2, 5, 4, 11]);
+    (parameters.distinguished_name).push(unit, format!("morrow-joiner-{joiner_id}"));
+    create_client_from(tls, name, 1, parameters)
+}
+
 fn format_publish_command(member: usize, flags: &str) -> String {
     format!("member publish --directory . --config validator-{member}/config.toml {flags}")
 }
@@ -225,18 +234,11 @@ async fn connector_trusts_only_the_authority_in_the_latest_record() {
 async fn sponsored_certificate_ends_with_the_removal_of_its_joiner() {
     let mut tls = TlsNetwork::initialize();
     tls.network.start_validators(0..VALIDATOR_COUNT);
-    let create_sponsored_client = |name: &str, joiner_id: usize| {
-        let mut parameters = CertificateParams::default();
-        // rcgen keeps one value of each `DnType`, so this names the OU attribute by its identifier.
-        let unit = DnType::CustomDnType(vec![2, 5, 4, 11]);
-        (parameters.distinguished_name).push(unit, format!("morrow-joiner-{joiner_id}"));
-        create_client_from(&tls, name, 1, parameters)
-    };
     let (joiner, own) = (
-        create_sponsored_client("joiner", 4),
+        create_sponsored_client(&tls, "joiner", 4),
         create_client(&tls, "own", 1),
     );
-    create_sponsored_client("later", 5);
+    create_sponsored_client(&tls, "later", 5);
     let flags = format!(
         "--address {} --client later.pem",
         tls.network.get_address(1, 0)
@@ -263,4 +265,30 @@ async fn sponsored_certificate_ends_with_the_removal_of_its_joiner() {
     let error = joiner.get_status().await.unwrap_err().to_string();
     assert!(error.contains("such a member has left"), "{error}");
     own.get_status().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn known_issue_unmarked_sponsored_certificate_ends_with_the_removal_of_its_joiner() {
+    let mut tls = TlsNetwork::initialize();
+    tls.network.start_validators(0..VALIDATOR_COUNT);
+    let marked = create_sponsored_client(&tls, "marked", 4);
+    let unmarked = create_client(&tls, "unmarked", 1);
+    publish_client(&tls.network, 1, "marked.pem unmarked");
+    tls.network.write_file("joiners", "127.0.0.1\n");
+    tls.network
+        .read_output("reconfigure rehearse --directory . --add 1 --hosts joiners");
+    wait_until_admitted(&unmarked).await;
+    // This stream ends once validator 0 has applied the removal.
+    let stream = open_block_stream(&marked).await;
+    tls.network
+        .read_output("reconfigure rehearse --directory . --remove 4");
+    wait_until_closed(stream).await;
+    // A failed request is retried, because only a lasting refusal shows that the access has ended.
+    for _ in 0..10 {
+        assert!(
+            unmarked.get_status().await.is_err(),
+            "known issue: the certificate without OU=morrow-joiner-4 keeps its access"
+        );
+    }
 }
