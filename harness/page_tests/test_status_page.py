@@ -274,6 +274,21 @@ def test_lost_quorum_is_shown_before_the_stall(processes: Processes, pages: list
     assert headline == "Fewer than a quorum of validators are reachable"
 
 
+def test_restored_network_is_not_shown_as_cut_off(processes: Processes, pages: list[Page]) -> None:
+    state = pages[0].evaluate("""async () => {
+        const report = await (await fetch("/status.json")).json();
+        Object.assign(report, {uptime_ms: 60000, unready_reason: "no votes", stall: {}});
+        Object.assign(report.status, {needs_generation: true, participation: "member"});
+        report.has_local_fault = false;
+        report.members.forEach((member) => member.cannot_vote = true);
+        for (const peer of Object.values(report.status.peers)) {
+            if (peer) Object.assign(peer, {has_voted: false, has_stored: false});
+        }
+        return diagnoseReport(report, listValidators(report)).state;
+    }""")
+    assert state == "needs-generation"
+
+
 def test_known_causes_name_their_banks(processes: Processes, pages: list[Page]) -> None:
     """Each report is the healthy one, with the fields that the cause changes."""
     healthy = pages[0].evaluate("fetch('status.json').then((response) => response.json())")

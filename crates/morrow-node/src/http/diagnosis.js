@@ -105,6 +105,9 @@ function diagnoseCause(report, validators) {
   if (report.uptime_ms < STARTUP_DURATION_MS && (reason || failedCount > 0)) {
     return createDiagnosis("starting", "warning", "This validator is starting", "It is connecting to its peers and catching up.");
   }
+  const halt = diagnoseKnownHalt(report);
+  // Peers that cannot vote count as failed, although their claims show that they are reachable.
+  if (halt && status.needs_generation) return halt;
   if (failedCount > validators.length / 2) {
     return createDiagnosis("cut-off", "bad", "This validator appears to be cut off",
       `${failedCount} of its ${validators.length - 1} peers appear to have failed at once. Check this machine's network and firewall first. `
@@ -113,7 +116,6 @@ function diagnoseCause(report, validators) {
       // A peer that still answers shows that this machine has a network.
       failedCount === validators.length - 1 ? "Probably local" : "Network-wide or a partition");
   }
-  const halt = diagnoseKnownHalt(report);
   if (halt) return halt;
   const isBehind = status.network_height > status.finalized_height || (status.is_network_height_known && !report.stall);
   if (reason && isBehind) {
