@@ -100,6 +100,10 @@ impl ApiError {
 
     pub(crate) fn from_unknown_result(reference: &Reference, cause: &UnknownResult) -> Self {
         let advice = describe_next_action(cause.get_next_action());
+        if let UnknownResult::AttemptLimit(_) = cause {
+            return ErrorCode::Overloaded
+                .with_message(format_args!("reference {reference}: {cause}{advice}"));
+        }
         ErrorCode::UnknownResult.with_message(format_args!(
             "reference {reference} may or may not be paid: {cause}{advice}"
         ))

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::State;
-use morrow_client::NodeSurvey;
+use morrow_client::{Connector, NodeSurvey};
 use morrow_service::certificates::{CertificateLog, CertificateReport};
 use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::error::ErrorCode;
@@ -18,15 +18,27 @@ use crate::{ApiError, Gateway, Server};
 
 const RECEIPT_RETRY_DELAY: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The pause between two surveys while no validator is ready.
+const OUTAGE_SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Limits the jobs that requests without a token can queue for the state file.
 static HEALTH_QUERIES: Semaphore = Semaphore::const_new(256);
 
 impl Gateway {
+    /// Returns why the state file or the validators cannot complete a new payment.
+    pub fn find_outage_reason(&self) -> Option<&'static str> {
+        match self.payer.find_unready_cause() {
+            Some(cause) => Some(cause.get_message()),
+            None => (self.lacks_ready_validator.load(Ordering::Relaxed)).then_some(
+                "no listed validator is ready for transfers, as when disks are full; see their /readyz",
+            ),
+        }
+    }
+
     pub fn get_unready_reason(&self) -> Option<&'static str> {
-        if let Some(cause) = self.payer.find_unready_cause() {
-            Some(cause.get_message())
+        if let Some(reason) = self.find_outage_reason() {
+            Some(reason)
         } else if self.is_blocked_by_server_user.load(Ordering::Relaxed) {
             Some(
                 "a validator without TLS runs as an untrusted local user; see the log and MORROW_SERVER_USER_IDS",
@@ -78,18 +90,50 @@ async fn log_problems(gateway: &Gateway, readiness: &mut SignalLog) {
 async fn monitor_nodes(gateway: &Gateway) {
     let client = &gateway.client;
     let connectors: Vec<_> = client.get_connectors().cloned().collect();
-    NodeSurvey::monitor_nodes(
+    let outage = Notify::new();
+    let monitor = NodeSurvey::monitor_nodes(
         &connectors,
         (client.get_network(), client.get_verifier()),
         || gateway.get_followed_epoch().unwrap_or(0),
         |survey, is_warning_due| {
-            if let Some(problem) = survey.describe_missing_quorum(client.get_network()).filter(|_| is_warning_due) {
-                tracing::warn!("{problem}; lookups of unpaid references get 503 until you update it and send SIGHUP");
+            if let Some(problem) = survey
+                .describe_missing_quorum(client.get_network())
+                .filter(|_| is_warning_due)
+            {
+                tracing::warn!(
+                    "{problem}; lookups of unpaid references get 503 until you update it and send SIGHUP"
+                );
             }
             gateway.metrics.record_survey(survey);
+            if survey.lacks_ready_validator() {
+                outage.notify_waiters();
+            }
         },
-    )
-    .await;
+    );
+    let outage_monitor = async {
+        loop {
+            outage.notified().await;
+            monitor_outage(gateway, &connectors).await;
+        }
+    };
+    tokio::select! {
+        never = monitor => match never {},
+        () = outage_monitor => {}
+    }
+}
+
+/// Confirms a survey without a ready validator, and returns once that no longer holds. It also returns
+/// without recent blocks, which is a cause of its own, so that the end of a halt shows at once.
+async fn monitor_outage(gateway: &Gateway, connectors: &[Connector]) {
+    loop {
+        sleep(OUTAGE_SURVEY_INTERVAL).await;
+        let is_outage = gateway.payer.get_followed_header().is_some()
+            && (NodeSurvey::query_nodes(connectors, None).await).lacks_ready_validator();
+        (gateway.lacks_ready_validator).store(is_outage, Ordering::Relaxed);
+        if !is_outage {
+            return;
+        }
+    }
 }
 
 /// It never returns.

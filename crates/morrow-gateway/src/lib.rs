@@ -71,6 +71,8 @@ struct Gateway {
     shutdown: CancellationToken,
     /// True until the first check.
     is_blocked_by_server_user: AtomicBool,
+    /// Whether blocks arrive, but no listed validator is ready for transfers.
+    lacks_ready_validator: AtomicBool,
 }
 
 /// A handle to the gateway. Clones share it.
@@ -89,6 +91,7 @@ impl Server {
             metrics: Metrics::new()?.into(),
             shutdown: CancellationToken::new(),
             is_blocked_by_server_user: true.into(),
+            lacks_ready_validator: false.into(),
         };
         Ok(Self(watch::Sender::new(gateway.into())))
     }
@@ -123,6 +126,7 @@ impl Server {
             metrics: previous.metrics.clone(),
             shutdown: previous.shutdown.clone(),
             is_blocked_by_server_user: true.into(),
+            lacks_ready_validator: false.into(),
         }));
     }
 

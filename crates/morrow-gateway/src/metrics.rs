@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use morrow_client::NodeSurvey;
-use morrow_payments::PaymentStatus;
+use morrow_payments::{PaymentStatus, UnknownResult};
 use prometheus::core::Collector;
 use prometheus::{
     Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry,
@@ -104,6 +104,9 @@ impl Metrics {
             PaymentStatus::Refused(_) => conflict.inc(),
             PaymentStatus::Invalid(_) => invalid.inc(),
             PaymentStatus::Rejected(_) => rejected.inc(),
+            // Like every other overload, it counts only as a response.
+            PaymentStatus::Unknown { cause, .. }
+                if matches!(**cause, UnknownResult::AttemptLimit(_)) => {}
             PaymentStatus::Unknown { .. } => unknown.inc(),
         }
     }

@@ -59,6 +59,12 @@ impl Gateway {
         Ok(())
     }
 
+    /// Only an outage accumulates attempts. After it, those that no hub repeats remain until their
+    /// ids expire, and must not block new payments.
+    fn get_max_attempt_count(&self) -> Option<usize> {
+        (self.find_outage_reason()).map(|_| self.limits.max_pending_count)
+    }
+
     fn check_request(&self, reference: &Reference, origin: Origin) -> Result<(), ApiError> {
         if let Err(violation) = self.payer.get_state_file().check_account(reference) {
             return Err(ErrorCode::InvalidRequest
@@ -168,7 +174,8 @@ async fn pay_orders(
         let _guards = (body_permit, gateway.metrics.payment_seconds.start_timer());
         let pay_with_settings = |gateway: Arc<Gateway>| {
             let orders = orders.clone();
-            async move { gateway.payer.pay_with_receipts(orders).await }
+            let limit = gateway.get_max_attempt_count();
+            async move { gateway.payer.pay_with_attempt_limit(orders, limit).await }
         };
         let statuses = (server.run_with_current_settings(pay_with_settings).await)
             .inspect_err(|_| gateway.metrics.count_unknown_payments(orders.len()))?;

@@ -12,7 +12,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::file_payment::SharedFileGuard;
-use crate::log::{Head, LogReader, Progress, find_first_height};
+use crate::log::{Head, LogReader, Progress, find_first_height, get_max_block_gap};
 use crate::run::{Pass, PaymentRun, PredecessorLog};
 use crate::state_file::Durability;
 use crate::submissions::Submissions;
@@ -22,8 +22,6 @@ use crate::{
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
-/// A block is overdue this long after two block intervals.
-const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 
 /// The result of a wait for the log that runs once.
 pub(crate) type LogWait = OnceCell<Result<(), String>>;
@@ -224,7 +222,19 @@ impl Payer {
         &self,
         orders: Arc<[Order]>,
     ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
+        self.pay_with_attempt_limit(orders, None).await
+    }
+
+    /// Like [`Self::pay_with_receipts`], but sends no new reference while the record has
+    /// `max_attempt_count` attempts. An attempt stays in memory until it is ordered or has expired,
+    /// also if its call is cancelled.
+    pub async fn pay_with_attempt_limit(
+        &self,
+        orders: Arc<[Order]>,
+        max_attempt_count: Option<usize>,
+    ) -> Result<Vec<(PaymentStatus, Option<Receipt>)>> {
         let mut run = self.create_run(orders);
+        run.max_attempt_count = max_attempt_count;
         run.receipts.resize(run.statuses.len(), None);
         run.pay_orders(Instant::now()).await?;
         self.raise_paid_height(&run);
@@ -326,12 +336,9 @@ impl Payer {
 
     /// On a slow network, one failed turn must not take every gateway out of service.
     fn is_block_overdue(&self) -> bool {
-        self.get_new_head().is_none_or(|head| {
-            let allowance = head
-                .gaps
-                .get_stall_allowance(self.log.client.get_parameters());
-            head.received_at.elapsed() >= self.get_max_block_gap() + allowance
-        })
+        let parameters = self.log.client.get_parameters();
+        (self.get_new_head())
+            .is_none_or(|head| head.received_at.elapsed() >= head.get_stall_timeout(parameters))
     }
 
     /// Returns `None` if a new payment would be sent at once.
@@ -465,7 +472,6 @@ impl Payer {
     }
 
     fn get_max_block_gap(&self) -> Duration {
-        let interval_ms = self.log.client.get_parameters().block_interval_ms;
-        MAX_BLOCK_DELAY + Duration::from_millis(2 * interval_ms)
+        get_max_block_gap(self.log.client.get_parameters())
     }
 }

@@ -263,6 +263,8 @@ pub enum UnknownResult {
     PredecessorAttempt(PublicKey),
     #[error("this run has not sent it, because the signer has failed: {0}")]
     SignerFailed(String),
+    #[error("this request has not paid it, because {0} earlier payments have no result yet")]
+    AttemptLimit(usize),
 }
 
 impl UnknownResult {
@@ -276,6 +278,7 @@ impl UnknownResult {
             | Self::WithdrawnId { .. }
             | Self::RequestAfterLatestBlock { .. }
             | Self::SignerFailed(_)
+            | Self::AttemptLimit(_)
             | Self::ConflictingAttempt(_) => Some(NextAction::Retry),
             Self::Blocked(_)
             | Self::SkippedAttempt { .. }

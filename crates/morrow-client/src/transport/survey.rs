@@ -119,6 +119,14 @@ impl NodeSurvey {
         }
     }
 
+    /// Returns whether no listed validator is ready, as when full disks stop new transfers. A node that
+    /// gives no status may be ready, so the unready validators must outnumber those nodes.
+    pub fn lacks_ready_validator(&self) -> bool {
+        let statuses = self.current.iter().map(|(_, status)| status);
+        let mut validators = statuses.filter(|it| it.validator_index != OBSERVER_INDEX);
+        validators.clone().count() > self.unavailable_count && !validators.any(|it| it.is_ready)
+    }
+
     /// Describes a list that names a departed validator, or of which most nodes do not answer.
     pub fn describe_problem(&self) -> Option<String> {
         let (current_count, departed_count) = (self.current.len(), self.departed_urls.len());
@@ -212,4 +220,37 @@ async fn query_node(
         status,
         handover.map(|handover| handover.configuration.clone()),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each node has its index and its readiness.
+    fn create_survey(nodes: &[(u32, bool)], unavailable_count: usize) -> NodeSurvey {
+        let create_node = |&(validator_index, is_ready): &(u32, bool)| {
+            let status = GetStatusResponse {
+                validator_index,
+                is_ready,
+                ..Default::default()
+            };
+            (String::new(), status)
+        };
+        NodeSurvey {
+            configuration: None,
+            current: nodes.iter().map(create_node).collect(),
+            departed_urls: Vec::new(),
+            unavailable_count,
+            listed_member_count: 0,
+        }
+    }
+
+    #[test]
+    fn only_a_majority_of_unready_validators_shows_that_none_is_ready() {
+        let nodes = [(0, false), (1, false), (OBSERVER_INDEX, true), (2, true)];
+        assert!(create_survey(&nodes[..3], 1).lacks_ready_validator());
+        assert!(!create_survey(&nodes[..3], 2).lacks_ready_validator());
+        assert!(!create_survey(&nodes, 0).lacks_ready_validator());
+        assert!(!create_survey(&[(OBSERVER_INDEX, false)], 0).lacks_ready_validator());
+    }
 }

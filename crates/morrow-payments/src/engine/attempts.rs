@@ -44,6 +44,11 @@ impl Attempts {
             .map(Box::as_ref)
     }
 
+    /// Returns at least half of the number of attempts, because a tag can be both recorded and deferred.
+    pub fn get_min_count(&self) -> usize {
+        self.recorded.len().max(self.deferred.len())
+    }
+
     pub fn get_next_number(&self) -> u64 {
         self.next_number
     }

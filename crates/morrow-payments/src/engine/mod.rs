@@ -127,6 +127,11 @@ impl Engine {
         self.get_network(self.network_number).paid_count
     }
 
+    /// Returns a lower bound of the number of attempts in memory, which is at least half of it.
+    pub fn get_min_attempt_count(&self) -> usize {
+        self.attempts.get_min_count()
+    }
+
     /// Returns the payment of `tag`, or else its attempt. An expired attempt is removed instead.
     pub fn get_entry(&mut self, tag: &Tag) -> Result<Option<Entry>> {
         if let Some(payment) = self.find_payment(tag)? {

@@ -269,7 +269,13 @@ impl LogFollower {
         let received_at = Instant::now();
         let mut head = self.progress.borrow().head;
         let later_header = header.filter(|new| head.is_none_or(|it| it.header.height < new.height));
-        let is_new = head.is_some() || header.is_some_and(|it| self.is_recent(&it));
+        let is_new = header.is_some_and(|header| {
+            self.is_recent(&header)
+                || head.is_some_and(|it| {
+                    let timeout = it.get_stall_timeout(self.client.get_parameters());
+                    it.is_successor_new(header.height, self.latest_height, timeout, received_at)
+                })
+        });
         // Every request precedes the commit. On a slow link, a later one would cause a gap that
         // needs another continuity check, and so on for each page.
         let is_latest = match later_header {

@@ -17,7 +17,7 @@ use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;
 pub use import::{LogImport, LogSpan};
 use morrow_client::{Client, SubmitterConfig, get_unix_ms};
-use morrow_types::{BlockGaps, Height, LogHeader, Network};
+use morrow_types::{BlockGaps, Height, LogHeader, Network, Parameters};
 pub use pruning::{check_pruned, find_first_height};
 use quorum_read::QuorumReader;
 use tokio::sync::{Mutex, watch};
@@ -29,6 +29,8 @@ use crate::{StateFile, Timestamp};
 
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
 pub const MAX_FRESHNESS_WAIT: Duration = Duration::from_secs(10);
+/// A block is overdue this long after two block intervals.
+const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 /// A network cannot be restored from backups between two reads that are this close in time.
 const MAX_UNCHECKED_GAP: Duration = Duration::from_millis(morrow_types::MAX_BLOCK_RELIANCE_MS);
 /// A block that has had no successor for this many intervals may be the last of its generation.
@@ -280,7 +282,29 @@ impl LogReader {
     }
 }
 
+pub fn get_max_block_gap(parameters: Parameters) -> Duration {
+    MAX_BLOCK_DELAY + Duration::from_millis(2 * parameters.block_interval_ms)
+}
+
 impl Head {
+    /// Returns the time after which the next block is overdue.
+    pub fn get_stall_timeout(&self, parameters: Parameters) -> Duration {
+        get_max_block_gap(parameters) + self.gaps.get_stall_allowance(parameters)
+    }
+
+    /// Returns whether the later block at `height` was created within `timeout` before `now`, without
+    /// the wall clock. `latest_height` is the end of the log, with the time at which it was fetched.
+    fn is_successor_new(
+        &self,
+        height: Height,
+        latest_height: Option<(Height, Instant)>,
+        timeout: Duration,
+        now: Instant,
+    ) -> bool {
+        (self.is_new && now < self.received_at + timeout)
+            || latest_height.is_some_and(|(latest, time)| height > latest && now < time + timeout)
+    }
+
     /// The monotonic clock misses the time that a block has waited in a socket or a suspended
     /// machine, and the wall clock can be behind, so the larger age counts.
     fn get_age(&self) -> Duration {
@@ -307,5 +331,38 @@ impl Progress {
                 self.next_height.minus(1)
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+
+    use super::*;
+
+    #[test]
+    fn block_that_was_missed_during_a_pause_is_not_new() {
+        let (start, timeout) = (Instant::now(), Duration::from_secs(7));
+        let (soon, resumed_at) = (start + timeout / 2, start + 3 * timeout);
+        let head = Head {
+            header: LogHeader::deserialize(&mut &[0; 256][..]).unwrap(),
+            received_at: start,
+            is_new: true,
+            gaps: BlockGaps::default(),
+        };
+        let latest = Some((Height(0), start));
+        assert!(head.is_successor_new(Height(1), None, timeout, soon));
+        assert!(!head.is_successor_new(Height(1), latest, timeout, resumed_at));
+
+        // The next page follows at once, and only a block above the current end of the log is new.
+        let head = Head {
+            received_at: resumed_at,
+            is_new: false,
+            ..head
+        };
+        assert!(!head.is_successor_new(Height(5), latest, timeout, resumed_at));
+        let latest = Some((Height(5), resumed_at));
+        assert!(!head.is_successor_new(Height(5), latest, timeout, resumed_at));
+        assert!(head.is_successor_new(Height(6), latest, timeout, resumed_at));
     }
 }

@@ -41,6 +41,8 @@ pub struct PaymentRun<'a> {
     pub receipts: Vec<Option<Receipt>>,
     /// Set if the orders are rows of a file.
     pub file_guard: Option<SharedFileGuard>,
+    /// See [`PassInput::max_attempt_count`].
+    pub max_attempt_count: Option<usize>,
     /// The latest attempt, by the index of the order.
     attempts: HashMap<usize, Attempt>,
     /// Those of the orders that are not refused, in any order.
@@ -62,6 +64,7 @@ impl<'a> PaymentRun<'a> {
             stores_receipts: false,
             receipts: Vec::new(),
             file_guard: None,
+            max_attempt_count: None,
             attempts: HashMap::new(),
             tags: Vec::new(),
             has_sent: false,
@@ -156,6 +159,7 @@ impl<'a> PaymentRun<'a> {
             returns_receipts: !self.receipts.is_empty(),
             policy: self.policy.clone(),
             file_guard: self.file_guard.clone(),
+            max_attempt_count: self.max_attempt_count,
         };
         let (output, mut conflicts) = (input.run_pass(&self.log.state_file).await?, Vec::new());
         drop(waiting);

@@ -33,6 +33,8 @@ pub struct PassInput {
     /// `None` for the state file of a predecessor, which is only consulted.
     pub policy: Option<Arc<PaymentPolicy>>,
     pub file_guard: Option<SharedFileGuard>,
+    /// While the state file has this many attempts, an order without one is not sent.
+    pub max_attempt_count: Option<usize>,
 }
 
 /// Each item has the index of its order.
@@ -108,6 +110,11 @@ fn decide_all(
         }
         if input.pass == Pass::Send && output.blocking_cause.is_none() {
             decision = decision.apply_deadline(order, engine.get_cursor().timestamp_ms);
+            if let (Decision::New(_), Some(max_count)) = (&decision, input.max_attempt_count)
+                && engine.get_min_attempt_count() >= max_count
+            {
+                decision = Decision::Unknown(UnknownResult::AttemptLimit(max_count));
+            }
             decision = match &mut file_guard {
                 Some(guard) => guard.record_attempt(engine, order, decision)?,
                 None => record_attempt(engine, order, decision)?,

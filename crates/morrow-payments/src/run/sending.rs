@@ -255,8 +255,8 @@ mod tests {
     use crate::run::Pass;
     use crate::{Order, Origin, Payer, PayerConfig, Payment, StateFile};
 
-    #[tokio::test]
-    async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {
+    /// No validator answers the payer. It needs the other two values to stay alive.
+    fn create_payer() -> (Payer, std::net::TcpListener, tempfile::TempDir) {
         let path = concat!(
             env!("CARGO_MANIFEST_DIR"),
             "/tests/fixtures/version-4/genesis.json"
@@ -271,18 +271,45 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let state_file = StateFile::open(&directory.path().join("state"), &key, &network, true);
         let payer = Payer::new(client.unwrap(), state_file.unwrap(), PayerConfig::default());
-        let order = Order {
-            reference: "a".parse().unwrap(),
+        (payer, listener, directory)
+    }
+
+    fn create_order(reference: &str) -> Order {
+        Order {
+            reference: reference.parse().unwrap(),
             payment: Payment {
-                receiver: key.public_key(),
+                receiver: SigningKey::from_seed([7; 32]).public_key(),
                 amount: 1,
                 currency: "EUR".parse().unwrap(),
                 memo: Vec::new(),
             },
             origin: Origin::Program,
             is_repeat_allowed: false,
+        }
+    }
+
+    #[tokio::test]
+    async fn attempts_of_cancelled_runs_limit_new_references_but_not_repeats() {
+        let (payer, _listener, _directory) = create_payer();
+        let mut cancelled = payer.create_run([create_order("a")].into());
+        cancelled.decide_orders(Pass::Send).await.unwrap();
+        drop(cancelled);
+        let mut run = payer.create_run(["b", "c", "a"].map(create_order).into());
+        run.max_attempt_count = Some(2);
+        run.decide_orders(Pass::Send).await.unwrap();
+        let refusal = PaymentStatus::Unknown {
+            id: None,
+            cause: UnknownResult::AttemptLimit(2).into(),
         };
-        let mut run = payer.create_run([order].into());
+        assert_eq!(run.statuses, [None, Some(refusal), None]);
+        let query = (payer.get_state_file()).query(|it| Ok(it.get_min_attempt_count()));
+        assert_eq!(query.await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {
+        let (payer, _listener, _directory) = create_payer();
+        let mut run = payer.create_run([create_order("a")].into());
         run.decide_orders(Pass::Send).await.unwrap();
         let outcome = Outcome::Unknown(UnknownCause::UnconfirmedExpiry);
         run.handle_outcome(0, outcome, &mut Outcomes::default())

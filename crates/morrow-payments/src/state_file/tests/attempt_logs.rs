@@ -33,6 +33,7 @@ impl Service {
             returns_receipts: false,
             policy: None,
             file_guard: None,
+            max_attempt_count: None,
         };
         input.run_pass(&self.state_file).await.map(drop)
     }
