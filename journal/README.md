@@ -179,6 +179,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [The load generator](load-generator.md)
 - [Measured timeouts, credit and compact statements on separate machines](machine-runs.md)
 - [Comparing releases on one machine](one-machine.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Why 300,000 transfers a second caused resends](peak-load.md)
 - [Throughput at 150 validators](throughput.md)
 - [A validator's CPU time for each transfer](validator-cpu-time.md)

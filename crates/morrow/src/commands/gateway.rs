@@ -149,6 +149,8 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
                              node_error: &mut Option<anyhow::Error>| {
         Handle::current().block_on(apply_cutover(&arguments.account.read_key()?, &state_file))?;
         let credentials = arguments.load_credentials()?;
+        // Connecting stores the node list for later changes of members, so it comes after the other files.
+        let policy = arguments.policy.load_policy()?;
         let client = match Handle::current().block_on(arguments.connect_client()) {
             // An outage of the nodes must not keep a withdrawn token valid.
             Err(error) if error.is::<NoNodeAnswers>() => {
@@ -167,7 +169,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             client.get_network().generation == network.generation,
             "genesis has another generation, which needs a restart of the gateway"
         );
-        Ok((client, credentials, arguments.policy.load_policy()?))
+        Ok((client, credentials, policy))
     };
     let (reloaded, loaded_policy) = (server.clone(), Mutex::new(policy));
     tokio::spawn(reload_signal.handle_requests(member_changes, move |scope| {

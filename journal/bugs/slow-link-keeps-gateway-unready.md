@@ -1,0 +1,7 @@
+# A gateway on a slow link stays unready
+
+**This is open,** with no attempt and no test. A model that tested the gateway's readiness found it, also in release 0.5.0. With a round trip of 1.4 s to every validator, `/readyz` failed in 40 of 40 samples, although a payment took 2 s.
+
+**Cause, by reading.** A page that is not recent costs a request for the latest header, and one that follows a gap of 3 s costs a check of continuity. Those make the next page late too.
+
+**Idea.** Fetch the next page during the checks, and let both share one header. A longer unchecked gap would weaken the protection against withdrawn blocks.
