@@ -2,6 +2,7 @@
 
 use morrow_client::get_unix_ms;
 use rusqlite::Connection;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use super::shared_file::lock_state_file;
 use super::*;
@@ -24,6 +25,15 @@ fn start_delayed_payment(
     (gateway, writer, account.write_csv(network, &rows) + &nodes)
 }
 
+/// Returns once every thread has stopped or exited. Until then, one can still take the write lock.
+fn interrupt_gateway(gateway: &GatewayProcess, signal: Signal) {
+    send_signal(gateway.child.id(), signal);
+    if [Signal::STOP, Signal::KILL].contains(&signal) {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&gateway.child)), options).unwrap();
+    }
+}
+
 #[test]
 fn row_that_equals_a_payment_in_flight_at_a_running_paused_or_killed_gateway_is_refused() {
     let network = TestNetwork::start(&[]);
@@ -37,7 +47,7 @@ fn row_that_equals_a_payment_in_flight_at_a_running_paused_or_killed_gateway_is_
             .find(|it| it.get_remaining_slot_ms(&network) > 200_000)
             .unwrap();
         let (gateway, writer, command) = start_delayed_payment(&network, &account);
-        send_signal(gateway.child.id(), signal);
+        interrupt_gateway(&gateway, signal);
         drop(writer);
         let output = network.run_client(&command);
         network.signal_validator(3, Signal::CONT);
@@ -63,7 +73,7 @@ fn file_is_not_paid_while_an_id_of_a_killed_or_paused_gateway_without_its_attemp
             .unwrap();
         let slot_end_ms = account.get_slot_end_ms(&network);
         let (gateway, writer, command) = start_delayed_payment(&network, &account);
-        send_signal(gateway.child.id(), signal);
+        interrupt_gateway(&gateway, signal);
         drop(writer);
         network.run_script("rm ./*.state-attempts-*");
         network.run_json(&command);
