@@ -28,4 +28,8 @@ A fixed limit on the wait of every unsent transfer would shed the backlog of a b
 
 ## Test
 
-`raised_delay_estimate_does_not_delay_the_shedding` in `crates/morrow-client/tests/client/spreading.rs` and in `python/tests/test_overload.py`. The run on real processes was not repeated with the fix, for lack of idle cores.
+`raised_delay_estimate_does_not_delay_the_shedding` in `crates/morrow-client/tests/client/spreading.rs` and in `python/tests/test_overload.py`.
+
+## What remains open
+
+The finder's script still fails with the fix. In one run on four cores of a busy machine, 271,139 transfers were acknowledged and 274,861 had an unknown outcome. The p99 was 10.9 s, and the maximum 13.5 s. It has not run on an idle machine, and no test of the project reproduces the failure.
