@@ -98,7 +98,7 @@ links of twice its rate, and the remedy for slower ones is a lower budget.
 | A gap longer than the duplicate window | The next block must extend the validator's log. It then jumps to 32 blocks below the target, fetches the window downward, resumes work, and fills in history in the background. Each older block must have the digest that its successor names. |
 | 16 failed downloads of the next block | It jumps too, or to a higher block that f + 1 refusing peers have stored. |
 | Finalized blocks that are not durable | It sequences them itself, and fetches missing proposals as hash chains. |
-| A slow or hostile source | Each attempt takes a block from one peer, so a wrong block names its sender. Quick peers are asked first, and a late request is hedged with up to five. |
+| A slow or hostile source | Each attempt takes a block from one peer, so a wrong block names its sender. Quick peers are asked first, and a late request is hedged with up to five. A request to an inactive peer is late at once, and does not count among them. |
 | A link that cannot also carry the live data | After 10Δ to 30Δ of downloads, it asks its peers to *pause* live batches and forwarded shards. A pause ends after 20Δ without a renewal. |
 
 A certificate does not show that its height is the latest. Each validator therefore polls its peers every two heartbeat periods, and every 5Δ while it is behind. It is

@@ -5,4 +5,4 @@ mod fetcher;
 mod sources;
 
 pub(crate) use self::fetcher::Fetcher;
-pub(crate) use self::sources::{Sources, list_reachable_peers};
+pub(crate) use self::sources::{SAMPLE_COUNT, Sources, list_reachable_peers};

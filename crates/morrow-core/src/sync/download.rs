@@ -42,6 +42,8 @@ pub(super) enum Step {
 pub(super) struct Timeouts {
     /// Until it is overdue, which allows another attempt.
     pub hedge: Duration,
+    /// The peers whose requests are overdue at once.
+    pub inactive_peers: ValidatorSet,
     /// Until it fails, if no earlier request for the block has timed out.
     pub chunk: Duration,
     /// Whether it is repeated after each such time. Later timeouts are longer, for slow links, and a
@@ -190,7 +192,8 @@ impl Download {
                 })
             }
             Phase::Requested { at, is_overdue, .. } if !is_overdue => {
-                is_due(at + timeouts.hedge).then_some(Step::ReportOverdue)
+                (timeouts.inactive_peers.contains(attempt.peer) || is_due(at + timeouts.hedge))
+                    .then_some(Step::ReportOverdue)
             }
             Phase::Requested { at, send_count, .. }
                 if timeouts.is_repeated && timeouts.chunk * send_count < timeout =>

@@ -13,7 +13,7 @@ use crate::pacemaker::flow::MAX_ANSWER_BACKLOG;
 const MIN_COUNT: f64 = 6.0;
 const MAX_COUNT: f64 = 18.0;
 /// A smaller chunk fills no link, so its delay has another cause.
-const MIN_LARGE_CHUNK_BYTES: usize = 32 << 10;
+pub(super) const MIN_LARGE_CHUNK_BYTES: usize = 32 << 10;
 /// The factor by which a chunk may exceed the base time, and by which one slow peer can raise it.
 const BASE_TOLERANCE: f64 = 1.2;
 

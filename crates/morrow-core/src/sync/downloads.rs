@@ -5,18 +5,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
     BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, Message, Network, Offense,
-    ValidatorIndex,
+    ValidatorIndex, ValidatorSet,
 };
 
 use super::download::{Download, Failure, MAX_PARTIAL_COPIES, Step, Timeouts};
-use super::download_limit::DownloadLimit;
+use super::download_limit::{DownloadLimit, MIN_LARGE_CHUNK_BYTES};
 use super::jobs::{start_body_check, start_header_check};
 
-use crate::fetch::{Sources, list_reachable_peers};
+use crate::fetch::{SAMPLE_COUNT, Sources, list_reachable_peers};
 use crate::io::{Context, Timer};
 use crate::pacemaker::delays::{DOWNLOAD_RETRY_DELAY, MAX_FETCH_TIMEOUT, ROUND_TRIP};
 
@@ -28,12 +29,20 @@ const MAX_ATTEMPTS: usize = 2;
 /// The limits on finished blocks that wait for an earlier one while other downloads replace them.
 const MAX_BUFFERED_COUNT: usize = 48;
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
+/// After this time without a download, the response times say nothing about the link.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
+/// In a network of any size, one round of failures waits for at most this many retry delays.
+const RETRY_DELAYS_PER_ROUND: u32 = 3;
 
 pub(crate) struct Downloads {
     downloads: BTreeMap<Height, Download>,
 
     sources: Sources,
     limit: DownloadLimit,
+    /// How many further samples the median must take before it covers no large chunk.
+    large_sample_countdown: usize,
+    /// When a download was last open.
+    active_at: Duration,
     /// The block that starts the current epoch, which needs no peer.
     pub(crate) handover: Option<Arc<DurableBlock>>,
     /// The digests that the hash chain requires next to the gaps in the log.
@@ -45,6 +54,18 @@ fn is_unlinked(required_digests: &BTreeMap<Height, Digest>, block: &CertifiedHea
     digest.is_some_and(|digest| *digest != block.header.compute_digest())
 }
 
+/// Returns the peers of `download` that have become inactive while others have not. Their requests
+/// use no bandwidth. The attempts stay open, because a full link can delay a peer's heartbeats too.
+fn find_inactive_peers(io: &Context, download: &Download) -> ValidatorSet {
+    let peers = ValidatorSet::from_iter(download.iter_peers().filter(|it| io.is_inactive(*it)));
+    let is_reachable = |peer: &ValidatorIndex| !io.is_inactive(*peer);
+    if peers.is_empty() || list_reachable_peers(io, None).iter().all(is_reachable) {
+        peers
+    } else {
+        ValidatorSet::default()
+    }
+}
+
 impl Downloads {
     pub(crate) fn new(network: &Network) -> Self {
         Self {
@@ -52,6 +73,8 @@ impl Downloads {
 
             sources: Sources::for_blocks(network),
             limit: DownloadLimit::default(),
+            large_sample_countdown: 0,
+            active_at: Duration::ZERO,
             handover: None,
             required_digests: BTreeMap::new(),
         }
@@ -129,6 +152,11 @@ impl Downloads {
         heights: &[Height],
         may_start: bool,
     ) -> Vec<(Height, usize)> {
+        if !self.downloads.is_empty() {
+            self.active_at = io.now;
+        } else if io.now > self.active_at + SAMPLE_LIFETIME {
+            self.sources.clear_samples();
+        }
         // A job's result must find the download that started it.
         self.downloads
             .retain(|height, download| heights.contains(height) || download.is_checking());
@@ -174,12 +202,18 @@ impl Downloads {
         let Some(download) = self.downloads.get_mut(&height) else {
             return;
         };
+        let mut hedge = if is_urgent && !is_link_full {
+            self.sources.get_hedge_delay()
+        } else {
+            self.sources.get_background_hedge_delay()
+        };
+        // Duplicates of small chunks fill no link, so their slow answers postpone no hedge for long.
+        if is_urgent && self.large_sample_countdown == 0 {
+            hedge = hedge.min(io.get_delay(MAX_FETCH_TIMEOUT));
+        }
         let timeouts = Timeouts {
-            hedge: if is_urgent && !is_link_full {
-                self.sources.get_hedge_delay()
-            } else {
-                self.sources.get_background_hedge_delay()
-            },
+            hedge,
+            inactive_peers: find_inactive_peers(io, download),
             chunk: (self.sources.get_background_hedge_delay()).max(io.get_delay(MAX_FETCH_TIMEOUT)),
             is_repeated: is_urgent,
         };
@@ -213,8 +247,10 @@ impl Downloads {
         };
         self.downloads.get(&height).is_some_and(|download| {
             let delay = io.get_delay(DOWNLOAD_RETRY_DELAY) * download.round_count.min(10).pow(2);
-            let mut due_at = download.failed_at + delay;
-            let is_at_limit = download.iter_peers().len() >= max_count;
+            let peer_count = (io.network.validator_count as u32 - 1).max(RETRY_DELAYS_PER_ROUND);
+            let mut due_at = download.failed_at + delay * RETRY_DELAYS_PER_ROUND / peer_count;
+            let inactive_count = find_inactive_peers(io, download).len();
+            let is_at_limit = download.iter_peers().len() - inactive_count >= max_count;
             // Honest peers that lack the block refuse at once, so silent peers end up with all the
             // attempts. Their timeouts are long, because the link of this validator may be slow.
             if let Some(requested_at) = download.get_latest_request_time().filter(|_| is_at_limit) {
@@ -287,6 +323,10 @@ impl Downloads {
             let elapsed = io.now - requested_at;
             self.sources.record_answer(from, elapsed);
             self.limit.record_chunk(io, byte_count, elapsed);
+            self.large_sample_countdown = match byte_count {
+                MIN_LARGE_CHUNK_BYTES.. => SAMPLE_COUNT,
+                _ => self.large_sample_countdown.saturating_sub(1),
+            };
         }
         true
     }
@@ -308,6 +348,180 @@ impl Downloads {
     pub fn complete_body(&mut self, height: Height, body: Option<BlockBody>) {
         if let Some(download) = self.downloads.get_mut(&height) {
             download.complete_body(body);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::{Model, ThresholdSignature};
+    use morrow_types::*;
+
+    use super::*;
+    use crate::io::{Now, Output};
+    use crate::pacemaker::delays::get_inactivity_timeout;
+
+    const STEP: Duration = Duration::from_millis(10);
+    const HEIGHT: Height = Height(100);
+
+    struct Fixture {
+        io: Context,
+        downloads: Downloads,
+        dead_peers: ValidatorSet,
+    }
+
+    impl Fixture {
+        fn new(count: usize) -> Self {
+            let quorum = get_default_quorum(count);
+            let (genesis, _) =
+                Genesis::deal::<Model>(count, quorum, Parameters::default(), [7; 32]);
+            let network = genesis.to_network();
+            let now = Now {
+                monotonic: Duration::ZERO,
+                unix_ms: 0,
+            };
+            let timeout = get_inactivity_timeout(&network);
+            Self {
+                io: Context::new(network, ValidatorIndex(0), [0; 32], timeout, now),
+                downloads: Downloads::new(&network),
+                dead_peers: ValidatorSet::default(),
+            }
+        }
+
+        /// Advances the time by `duration`, and returns the peers that are then asked for a block.
+        fn advance_time(&mut self, duration: Duration, heights: &[Height]) -> Vec<ValidatorIndex> {
+            let io = &mut self.io;
+            io.now += duration;
+            for peer in io.network.iter_validators() {
+                if !self.dead_peers.contains(peer) {
+                    io.peers.record_message(peer, io.now);
+                }
+            }
+            self.downloads.update(io, heights, true);
+            let outputs = std::iter::from_fn(|| io.pop_output());
+            Vec::from_iter(outputs.filter_map(|output| match output {
+                Output::Send { to, .. } => Some(to),
+                _ => None,
+            }))
+        }
+
+        /// Answers one request after 4 s, with a chunk of `transfer_count` transfers of about 4 KiB.
+        fn answer_slowly(&mut self, transfer_count: usize) {
+            let (height, account) = (Height(1), Model::derive_public_key(1));
+            let peer = self.advance_time(STEP, &[height])[0];
+            let fields = TransferFields {
+                id: TransferId::new(0, &[0; 10]),
+                sender: account,
+                receiver: account,
+                amount: 1,
+                currency: "EUR".parse().unwrap(),
+                memo: vec![0; MAX_MEMO_BYTES],
+            };
+            let sign_message = |message: &[u8]| Model::sign_as(&account, message);
+            let transfer = fields.sign_with(&self.io.network, sign_message).unwrap();
+            let header = LogHeader {
+                height,
+                view: View(1),
+                timestamp_ms: 0,
+                proposal: Digest::ZERO,
+                previous: Digest::ZERO,
+                first_sequence: 1,
+                transfer_count: 0,
+                transfer_bytes: 0,
+                transfers_root: Digest::ZERO,
+                lanes_digest: hash_lane_indexes(&[]),
+            };
+            let chunk = BlockChunk {
+                certified: CertifiedHeader {
+                    header,
+                    certificate: ThresholdSignature([0; 48]),
+                },
+                lane_indexes: Vec::new(),
+                first_position: 0,
+                transfers: std::iter::repeat_n(transfer.to_ref(), transfer_count).collect(),
+            };
+            self.io.now += Duration::from_secs(4);
+            self.downloads
+                .receive_chunk(&self.io, peer, Arc::new(chunk));
+            self.advance_time(STEP, &[]);
+        }
+
+        /// Returns the time until a request for [`HEIGHT`] goes to a peer that `is_expected`.
+        fn measure_wait(&mut self, is_expected: impl Fn(&ValidatorIndex) -> bool) -> Duration {
+            let started_at = self.io.now;
+            while !self.advance_time(STEP, &[HEIGHT]).iter().any(&is_expected) {}
+            self.io.now - started_at
+        }
+
+        /// Returns the time from the request for [`HEIGHT`] until another peer is asked.
+        fn measure_hedge_delay(&mut self) -> Duration {
+            let first_peer = self.advance_time(STEP, &[HEIGHT])[0];
+            self.measure_wait(|peer| *peer != first_peer)
+        }
+    }
+
+    #[test]
+    fn dead_sources_delay_a_block_by_one_inactivity_timeout() {
+        for dead_count in [1, MAX_URGENT_ATTEMPTS] {
+            let mut fixture = Fixture::new(16);
+            fixture.answer_slowly(100);
+            while fixture.dead_peers.len() < dead_count {
+                let peers = ValidatorSet::from_iter(fixture.advance_time(STEP, &[HEIGHT]));
+                fixture.dead_peers = fixture.dead_peers.union(peers);
+            }
+            let dead_peers = fixture.dead_peers;
+            let wait = fixture.measure_wait(|peer| !dead_peers.contains(*peer));
+            assert!(
+                wait <= get_inactivity_timeout(&fixture.io.network) + STEP,
+                "dead_count={dead_count} wait={wait:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn silence_of_all_peers_adds_no_attempt() {
+        let mut fixture = Fixture::new(16);
+        fixture.answer_slowly(100);
+        fixture.dead_peers = ValidatorSet::from_iter(fixture.io.network.iter_validators());
+        assert_eq!(fixture.measure_hedge_delay(), Duration::from_secs(16));
+    }
+
+    #[test]
+    fn only_slow_large_chunks_delay_a_hedge_beyond_the_fetch_timeout() {
+        for (transfer_count, expected_seconds) in [(1, 1), (100, 16)] {
+            let mut fixture = Fixture::new(16);
+            fixture.answer_slowly(transfer_count);
+            let expected_delay = Duration::from_secs(expected_seconds);
+            assert_eq!(fixture.measure_hedge_delay(), expected_delay);
+        }
+    }
+
+    #[test]
+    fn slow_answers_of_an_earlier_catch_up_delay_no_hedge() {
+        let mut fixture = Fixture::new(16);
+        fixture.answer_slowly(100);
+        for _ in 0..61 {
+            fixture.advance_time(Duration::from_secs(1), &[]);
+        }
+        assert_eq!(fixture.measure_hedge_delay(), Duration::from_millis(150));
+    }
+
+    #[test]
+    fn round_of_refusals_takes_no_longer_in_a_large_network() {
+        for validator_count in [4, 150] {
+            let (mut fixture, mut asked_times) = (Fixture::new(validator_count), Vec::new());
+            let holder = ValidatorIndex(1);
+            while asked_times.len() < 14 {
+                for peer in fixture.advance_time(STEP, &[HEIGHT]) {
+                    fixture.downloads.receive_unavailable(peer, HEIGHT);
+                    asked_times.extend((peer == holder).then_some(fixture.io.now));
+                }
+            }
+            let mean_gap = (asked_times[13] - asked_times[10]) / 3;
+            assert!(
+                (3..12).contains(&mean_gap.as_secs()),
+                "validator_count={validator_count} mean_gap={mean_gap:?}"
+            );
         }
     }
 }
