@@ -148,3 +148,31 @@ fn count_requests_for_invented_ancestors(phase_ms: u64) -> usize {
         .filter(|sent| matches!(sent, Message::GetBatch { id, .. } if is_invented(id)))
         .count()
 }
+
+/// Each scan visits all statements of the lane, which hostile peers can fill.
+#[test]
+fn guessed_ancestor_causes_no_further_scan_of_the_statements() {
+    let (mut cluster, _) = start_quorum(VALIDATOR_COUNT);
+    let ids = send_hidden_chain(&mut cluster, LANE, 3, &[]);
+    let set_answered_ids = |cluster: &mut Cluster, answered_ids: Vec<BatchId>| {
+        cluster.set_filter(move |_, to, message| match message {
+            Message::FetchedBatch { batch, .. } => to != TARGET || answered_ids.contains(&batch.id),
+            _ => true,
+        })
+    };
+    let is_requested = |cluster: &Cluster, expected: BatchId| {
+        (cluster.iter_sent(TARGET))
+            .any(|sent| matches!(sent, Message::GetBatch { id, .. } if *id == expected))
+    };
+    set_answered_ids(&mut cluster, Vec::new());
+    echo_tip(&mut cluster, ids[2]);
+    cluster.run_until(|cluster| is_requested(cluster, ids[0]));
+    cluster.run_for(500);
+    let invented = create_batch(LANE, ids[0].index, &[cluster.create_transfer()]).id;
+    HOSTILE.for_each(|from| cluster.inject(from, TARGET, create_report(&[ids[1], invented], &[])));
+    set_answered_ids(&mut cluster, vec![ids[2]]);
+    cluster.run_for(3000);
+    cluster.heal();
+    cluster.measure_receipt_ms(TARGET);
+    assert!(!is_requested(&cluster, invented));
+}

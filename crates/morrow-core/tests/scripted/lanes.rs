@@ -300,3 +300,24 @@ fn forwarded_shards_wait_for_a_late_own_shard() {
     cluster.run_for(2000);
     assert_eq!(cluster.read_log(4), transfers);
 }
+
+/// Of 30 validators, 19 make a batch available, and 20 shards restore it.
+#[test]
+fn full_disks_forward_shards_and_store_only_available_batches() {
+    for (storing_count, expected_count) in [(19, 1), (10, 0)] {
+        let mut cluster = Cluster::new(30, Parameters::default());
+        (0..29).for_each(|index| cluster.start(index));
+        cluster.run_for(1500);
+        for index in storing_count..29 {
+            cluster.handle(index, Input::DiskSpace { is_full: true });
+        }
+        let transfers = [cluster.create_transfer()];
+        let batch = create_batch(29, get_first_index(cluster.get_status(0).view), &transfers);
+        let fragments = encode_fragments(&cluster.network, &batch).unwrap();
+        for (to, fragment) in fragments.into_iter().enumerate().take(29) {
+            cluster.inject(29, to, Message::Fragment(Arc::new(fragment)));
+        }
+        cluster.run_for(2500);
+        assert_eq!(cluster.read_log(28).len(), expected_count);
+    }
+}
