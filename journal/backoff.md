@@ -39,10 +39,10 @@ A returning peer restores the backoff that applied when it left. The first block
 An earlier attempt gave `deflate-flapping` a p99 of 46 s, because hostile peers return at will, and to one victim at a time. Three limits now answer that. A return undoes only the growth of its own absence.
 It counts once a minute. And validators adopt the (f + 1)-th highest backoff of their peers, so a reset of up to f victims changes nothing. `deflate-flapping` has 19.1 s at 10Δ, like plain deflation.
 
-What remains: a hostile peer that uses up the reset shortly before the real return, beside a false claim to be slow, leaves hostile turns of up to 6 s until honest blocks have lowered the backoff.
+Until release 0.5.1, which [defers a second reset](bugs/backoff-reset-used-up.md), this remained: a hostile peer that uses up the reset shortly before the real return, beside a false claim to be slow, leaves hostile turns of up to 6 s until honest blocks have lowered the backoff.
 A budget for each peer would close that, and allow about 90 resets in a row during a real stall instead.
 
-`known_issue_hostile_return_before_…` shows it. I looked for one exact rule, and think that none exists. A hostile return is the same input as an honest one, and only the turns after it tell them apart.
+I looked for one exact rule, and think that none exists. A hostile return is the same input as an honest one, and only the turns after it tell them apart.
 Beside a slow validator, each return that counts fails an honest turn, so some returns must not count, and the attacker can use up whatever counts first.
 
 | Rule | How the attacker answers |
@@ -81,7 +81,7 @@ promptly and never vote, they hide a slow honest validator. A turn that fails fo
 | Adopted delay | The (f + 1)-th highest backoff that peers claim from those two rules | One short timeout fails a view. |
 
 The first two end at the delay that the slowest peer explains. Beyond it, the stall delay grows by 1/32 of the time. If a peer answers again after 5 s of absence, both return to their
-value before it left. That happens once a minute at most, unless a quick turn follows. Up to age 5, a turn without a proposal gets a third of the backoff.
+value before it left. That happens once a minute at most, unless a quick turn follows. A peer that was absent during that reset can cause another, once in f + 1 minutes, after a turn has failed at the delay that the slowest peer explains. Up to age 5, a turn without a proposal gets a third of the backoff.
 
 | Follows | What |
 |---|---|

@@ -50,6 +50,8 @@ struct Peer {
     answered_at: Duration,
     /// This validator's own backoff at that time.
     delay_at_answer: Duration,
+    /// When its return can next cause a deferred reset.
+    reset_allowed_at: Duration,
 }
 
 /// The time since the start of the first failed turn that no finalized one has followed.
@@ -68,6 +70,12 @@ pub(super) struct Backoff {
     adopted_delay: Duration,
     peers: Vec<Peer>,
     reset_allowed_at: Duration,
+    reset_at: Duration,
+    /// The delay to which a deferred reset will lower the backoff.
+    deferred_delay: Option<Duration>,
+    /// Whether a turn has failed with a timeout that suffices for the slowest peer, since the latest
+    /// reset or finalized turn.
+    has_failed_at_limit: bool,
 }
 
 impl Backoff {
@@ -77,6 +85,7 @@ impl Backoff {
             claimed_delay: delay_bound,
             answered_at: io.now,
             delay_at_answer: delay_bound,
+            reset_allowed_at: Duration::ZERO,
         };
         Self {
             stall_threshold,
@@ -87,6 +96,9 @@ impl Backoff {
             adopted_delay: Duration::ZERO,
             peers: vec![peer; io.network.validator_count],
             reset_allowed_at: Duration::ZERO,
+            reset_at: Duration::ZERO,
+            deferred_delay: None,
+            has_failed_at_limit: false,
         }
     }
 
@@ -113,22 +125,47 @@ impl Backoff {
 
     /// Call when `peer` answers a query and can vote. If it was absent, quorums may have lacked only
     /// its vote. That *resets* the backoff to its value before the absence.
+    ///
+    /// A hostile peer can use up that reset while an honest one is absent. So each peer that was absent
+    /// during a reset has a budget for a *deferred* one. It waits until a turn has failed with the
+    /// longest useful timeout, because resets in a row would otherwise fail every honest turn beside
+    /// a slow validator.
     pub fn record_answer(&mut self, io: &Context, peer: ValidatorIndex) {
-        let previous = self.peers[peer.as_usize()];
+        let mut previous = self.peers[peer.as_usize()];
         if io.now > previous.answered_at + get_inactivity_timeout(&io.network) * 2
             && previous.delay_at_answer < self.get_own_delay()
-            && io.now >= self.reset_allowed_at
         {
-            self.stall = None;
-            self.stall_delay = self.stall_delay.min(previous.delay_at_answer);
-            self.samples.limit_samples(previous.delay_at_answer);
-            self.reset_allowed_at = io.now + MIN_RESET_GAP;
+            if io.now >= self.reset_allowed_at {
+                self.reset_delay(io, previous.delay_at_answer);
+                self.reset_allowed_at = io.now + MIN_RESET_GAP;
+            } else if previous.answered_at < self.reset_at && io.now >= previous.reset_allowed_at {
+                // All hostile peers together then add less than one reset per gap.
+                let gap = MIN_RESET_GAP * io.network.get_honest_threshold() as u32;
+                previous.reset_allowed_at = io.now + gap;
+                let delay = self.deferred_delay.get_or_insert(Duration::MAX);
+                *delay = previous.delay_at_answer.min(*delay);
+                self.apply_deferred_reset(io);
+            }
         }
         self.peers[peer.as_usize()] = Peer {
             answered_at: io.now,
             delay_at_answer: self.get_own_delay(),
             ..previous
         };
+    }
+
+    fn apply_deferred_reset(&mut self, io: &Context) {
+        if let Some(delay) = self.deferred_delay.filter(|_| self.has_failed_at_limit) {
+            self.reset_delay(io, delay);
+        }
+    }
+
+    fn reset_delay(&mut self, io: &Context, delay: Duration) {
+        let delay = delay.min(self.deferred_delay.take().unwrap_or(delay));
+        self.stall = None;
+        self.stall_delay = self.stall_delay.min(delay);
+        self.samples.limit_samples(delay);
+        (self.reset_at, self.has_failed_at_limit) = (io.now, false);
     }
 
     pub fn record_failure(
@@ -144,7 +181,9 @@ impl Backoff {
             length: FIRST_TURN_TIME,
             measured_at: io.now,
         });
+        self.has_failed_at_limit |= self.get_own_delay() >= measured.slowest_peer;
         self.record_sample(measured, proposer, measured.unit);
+        self.apply_deferred_reset(io);
     }
 
     /// `needed_delay` is the least timeout unit with which the turn would have met its deadline.
@@ -157,12 +196,14 @@ impl Backoff {
         let needed_delay = needed_delay * u32::from(needed_delay > measured.quorum);
         self.record_sample(measured, proposer, needed_delay);
         self.stall = None;
+        (self.deferred_delay, self.has_failed_at_limit) = (None, false);
         // Turns vary, so a delay that is still needed keeps a margin.
         self.stall_delay = (needed_delay * 2)
             .clamp(self.stall_delay / 2, self.stall_delay)
             .max(self.delay_bound);
         if self.samples.get_median().is_zero() && needed_delay.is_zero() {
             self.reset_allowed_at = Duration::ZERO;
+            (self.peers.iter_mut()).for_each(|peer| peer.reset_allowed_at = Duration::ZERO);
         }
     }
 

@@ -166,8 +166,7 @@ fn block_follows_a_minute_of_failed_turns_within_five_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_hostile_return_before_a_partition_heals_does_not_delay_the_recovery() {
+fn hostile_return_before_a_partition_heals_does_not_delay_the_recovery() {
     let measure_recovery = |warmup_ms| {
         let mut cluster = Cluster::start_all(7);
         cluster.run_for(warmup_ms);
@@ -185,13 +184,10 @@ fn known_issue_hostile_return_before_a_partition_heals_does_not_delay_the_recove
         measure_recovery_ms(&mut cluster)
     };
     let times_ms = Vec::from_iter((4500..16_000).step_by(1000).map(measure_recovery));
-    println!("times_ms={times_ms:?}");
-    // The current turn and two hostile ones take at most 6 s each.
     assert!(
-        times_ms.iter().all(|time| *time < 25_000),
+        times_ms.iter().all(|time| *time < 5000),
         "times_ms={times_ms:?}"
     );
-    assert!(times_ms.iter().all(|time| *time < 5000), "known issue");
 }
 
 /// Fails every turn, and cuts off the validator `absent_index`, if any.
