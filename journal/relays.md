@@ -57,10 +57,6 @@ These runs had a raised scheduling priority. Without it, the first three rows ha
 With 10 of 31 validators killed or frozen, two sampled survivors each made 10 requests for tunnels within 2 s of the faults, and none in the next 25 s. Those 31 processes overloaded their cores, so their latency says little: the longest gap was 1.5 to 10 s in four
 runs with relays, and 10 and 12 s in two runs of an earlier build. Relays were not run with more than 31 validators.
 
-## What remains
-
-A relay that stalls holds one of the requester's permits for up to 10 s, and each peer can take three. At the lowest allowed limit on open files, 11 hostile peers can so delay a request for an honest one. With the full 512 permits they cannot.
-
 ## The exact rules
 
 | Step | Rule | Reason |

@@ -230,6 +230,7 @@ impl Starter<'_> {
             registry,
             meshes,
             get_delay_bound: Box::new(move || roster.get_delay_bound()),
+            max_tunnels: crate::descriptors::get_max_tunnels(),
         };
         Connector::spawn(
             setup,

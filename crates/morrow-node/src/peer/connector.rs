@@ -21,7 +21,6 @@ use super::liveness::scale_timeout;
 use super::path::Route;
 use super::registry::{Candidate, Registry};
 use super::relay::{AuthenticatedAddress, RelayServer};
-use crate::descriptors::get_max_tunnels;
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connections};
 use crate::metrics::{Metrics, RelayMetrics};
 
@@ -41,13 +40,15 @@ pub struct ConnectorSetup {
     pub meshes: [MeshHandle; 2],
     /// Returns Δ of the current epoch. No timeout is shorter than a few message delays.
     pub get_delay_bound: Box<DelayBoundSource>,
+    /// How many tunnels this validator relays, and how many requests for one share its descriptors.
+    pub max_tunnels: usize,
 }
 
 pub struct Connector {
     pub(super) handshaker: Handshaker,
     pub(super) registry: Arc<Registry>,
     meshes: [MeshHandle; 2],
-    get_delay_bound: Box<DelayBoundSource>,
+    pub(super) get_delay_bound: Box<DelayBoundSource>,
     addresses: PeerAddresses,
     /// By member id.
     pub(super) authenticated_addresses: Vec<AuthenticatedAddress>,
@@ -73,8 +74,8 @@ impl Connector {
             get_delay_bound: setup.get_delay_bound,
             addresses: addresses.clone(),
             authenticated_addresses: (0..MAX_MEMBER_IDS).map(|_| Default::default()).collect(),
-            relay_server: RelayServer::new(get_max_tunnels()),
-            tunnel_attempts: Semaphore::new(get_max_tunnels()),
+            relay_server: RelayServer::new(setup.max_tunnels),
+            tunnel_attempts: Semaphore::new(setup.max_tunnels),
             metrics: metrics.get_relay_metrics(),
         });
         for peer in (0..MAX_MEMBER_IDS as u16).map(MemberId) {

@@ -41,6 +41,7 @@ async fn mesh_of_149_peers_completes_among_idle_sockets_and_aborted_handshakes()
         registry: registry.clone(),
         meshes: [control_handle, bulk_handle],
         get_delay_bound: Box::new(|| Duration::from_secs(1)),
+        max_tunnels: crate::descriptors::get_max_tunnels(),
     };
     let listener =
         morrow_service::sockets::bind_listener("peer.listen", ([127, 0, 0, 1], 0).into()).unwrap();

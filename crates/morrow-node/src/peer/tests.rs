@@ -77,6 +77,17 @@ impl TestNetwork {
 
     /// Starts validator `index`, which dials the validators in `addresses`.
     async fn start_endpoint(&self, index: u16, channel: Channel, addresses: &[String]) -> Endpoint {
+        let max_tunnels = crate::descriptors::get_max_tunnels();
+        (self.start_limited_endpoint(index, channel, addresses, max_tunnels)).await
+    }
+
+    async fn start_limited_endpoint(
+        &self,
+        index: u16,
+        channel: Channel,
+        addresses: &[String],
+        max_tunnels: usize,
+    ) -> Endpoint {
         let (metrics, network) = (Metrics::new().unwrap(), self.genesis.to_network());
         let [(mut control, control_handle), (mut bulk, bulk_handle)] =
             [Channel::Control, Channel::Bulk]
@@ -89,6 +100,7 @@ impl TestNetwork {
             registry: Arc::new(Registry::new(VALIDATOR_COUNT)),
             meshes: [control_handle, bulk_handle],
             get_delay_bound: Box::new(|| TIMEOUT / 8),
+            max_tunnels,
         };
         let roster = setup.handshaker.roster.clone();
         let peer_addresses = Connector::spawn(setup, listener, addresses, &metrics);
@@ -736,6 +748,30 @@ async fn relay_opens_tunnels_only_to_its_neighbors() {
     }
     for request in [(0, 2), (1, 0), (2, 0), (3, 0), (u16::MAX, 0)] {
         assert!(!is_confirmed(request).await, "{request:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tunnel_opens_while_no_shared_permit_is_free() {
+    let network = TestNetwork::new(1);
+    let mut target = network.start_endpoint(0, Channel::Control, &[]).await;
+    let mut relay = network
+        .start_endpoint(1, Channel::Control, &[target.address.clone()])
+        .await;
+    let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = [
+        silent_listener.local_addr().unwrap().to_string(),
+        relay.address.clone(),
+    ];
+    let mut requester = network
+        .start_limited_endpoint(2, Channel::Control, &addresses, 0)
+        .await;
+    let deadline = Instant::now() + TIMEOUT * 2;
+    while requester.mesh.get_link(0).is_none() {
+        assert!(Instant::now() < deadline, "no tunnel has opened");
+        for endpoint in [&mut target, &mut relay, &mut requester] {
+            endpoint.run_turn();
+        }
     }
 }
 

@@ -5,11 +5,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use morrow_types::{Channel, MemberId, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsStream;
 
 use super::selector::RelaySelector;
@@ -17,6 +18,7 @@ use super::{CONFIRMATION, TunnelRequest, discard_session};
 use crate::peer::Connector;
 use crate::peer::backoff::FlapBackoff;
 use crate::peer::handshake::Purpose;
+use crate::peer::liveness::scale_timeout;
 use crate::peer::path::Route;
 
 /// After a link has closed, the direct dial gets this head start, and the neighbors have announced
@@ -108,8 +110,20 @@ impl Connector {
                     if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
                         drop(attempts.remove(1));
                     }
-                    attempts.push(Box::pin(self.open_tunnel(relay, peer, channel)));
-                    next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
+                    let tunnel = self.open_tunnel(relay, peer, channel);
+                    // Hostile relays can hold every shared permit. The oldest attempt waits for one.
+                    // The others then run one at a time, on the descriptor that replaces this link.
+                    if attempts.is_empty() || self.tunnel_attempts.available_permits() > 0 {
+                        attempts.push(Box::pin(async {
+                            let _permit = self.tunnel_attempts.acquire().await?;
+                            tunnel.await
+                        }));
+                        next_attempt_at = Instant::now() + ATTEMPT_INTERVAL;
+                    } else {
+                        let limit = scale_timeout(ATTEMPT_INTERVAL * 2, (self.get_delay_bound)());
+                        next_attempt_at = Instant::now() + limit;
+                        attempts.push(Box::pin(timeout_at(next_attempt_at, tunnel).map(|it| it?)));
+                    }
                 }
             }
         }
@@ -147,7 +161,6 @@ impl Connector {
         target: MemberId,
         channel: Channel,
     ) -> Result<Tunnel> {
-        let _permit = self.tunnel_attempts.acquire().await?;
         self.metrics.requests.inc();
         let request_tunnel = async {
             let socket = self.connect_socket(relay).await?;
