@@ -34,7 +34,7 @@ pub struct Parameters {
     pub clock_skew_ms: u64,
     /// How long after its creation time a transfer can be ordered.
     pub transfer_lifetime_ms: u64,
-    /// The number of ranks in a guarded view. At most f + 1 of them are used.
+    /// A guarded view's committee has twice this many members plus 2, and at most f + 1.
     pub guard_committee_size: u64,
 }
 
@@ -51,6 +51,15 @@ impl Default for Parameters {
 }
 
 impl Parameters {
+    /// Returns the defaults of a new network. Its committees have f + 1 members up to 378 validators,
+    /// which makes the five-view promise certain. Release 0.5.0 miscounts the ranks of larger ones.
+    pub fn for_new_network() -> Self {
+        Self {
+            guard_committee_size: 62,
+            ..Self::default()
+        }
+    }
+
     /// Checks that every value is in its supported range.
     pub fn validate(&self) -> Result<(), GenesisError> {
         check_range("block_interval_ms", self.block_interval_ms, 10..=60_000)?;

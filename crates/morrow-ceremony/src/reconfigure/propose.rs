@@ -34,6 +34,8 @@ pub struct Settings {
     pub block_interval_ms: Option<u64>,
     /// The bound on one message delay.
     pub delay_bound_ms: Option<u64>,
+    /// See [`morrow_types::Parameters::guard_committee_size`].
+    pub guard_committee_size: Option<u64>,
     /// The version of the peer protocol.
     pub protocol_version: Option<u32>,
     /// The limit on the data of all lanes together, in bytes per second.
@@ -134,6 +136,8 @@ impl Settings {
             .block_interval_ms
             .unwrap_or(parameters.block_interval_ms);
         parameters.delay_bound_ms = self.delay_bound_ms.unwrap_or(parameters.delay_bound_ms);
+        parameters.guard_committee_size =
+            (self.guard_committee_size).unwrap_or(parameters.guard_committee_size);
         change.protocol_version = self.protocol_version.unwrap_or(change.protocol_version);
         if let Some(budget) = self.data_budget {
             change.set_data_budget(budget);

@@ -11,6 +11,9 @@ use crate::io::DeltaPercent;
 /// last view of the five-view promise. An ordinary view is quicker, whether it succeeds or fails.
 pub const GUARD_AGE: u64 = 5;
 
+/// Each member has two ranks, and a message has one byte for a rank.
+const MAX_COMMITTEE_SIZE: u64 = u8::MAX as u64 / 2;
+
 /// The timings of consensus and of the lanes' flushes.
 ///
 /// A validator always uses the default. The simulator replaces single values to show what each
@@ -95,10 +98,43 @@ pub fn get_committee_size(network: &Network) -> u8 {
         0 => 0,
         size => 2 * size + 2,
     };
-    member_count.min(network.get_honest_threshold() as u64) as u8
+    (member_count.min(network.get_honest_threshold() as u64)).min(MAX_COMMITTEE_SIZE) as u8
 }
 
 /// Returns the number of ranks in a guarded view. Each member has two.
 pub fn get_rank_count(network: &Network) -> u8 {
     2 * get_committee_size(network)
+}
+
+#[cfg(test)]
+mod tests {
+    use morrow_crypto::Model;
+    use morrow_types::{Genesis, MAX_VALIDATORS, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn committee_of_a_new_network_has_an_honest_member() {
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::for_new_network(), [7; 32]);
+        let mut network = genesis.to_network();
+        for validator_count in 4..=378 {
+            network.validator_count = validator_count;
+            network.quorum = morrow_types::get_default_quorum(validator_count);
+            let member_count = usize::from(get_committee_size(&network));
+            assert_eq!(member_count, (validator_count - 1) / 3 + 1);
+        }
+    }
+
+    #[test]
+    fn rank_count_never_falls_as_the_parameter_rises() {
+        let (genesis, _) = Genesis::deal::<Model>(4, 3, Parameters::default(), [7; 32]);
+        let mut network = genesis.to_network();
+        network.validator_count = MAX_VALIDATORS;
+        let rank_counts = Vec::from_iter((1..=100).map(|size| {
+            network.parameters.guard_committee_size = size;
+            get_rank_count(&network)
+        }));
+        assert!(rank_counts.is_sorted(), "rank_counts={rank_counts:?}");
+        assert_eq!(rank_counts[99], 254);
+    }
 }

@@ -72,7 +72,7 @@ pub fn parse_lane_weight(text: &str) -> Result<(u16, u16)> {
 impl ParameterArguments {
     /// Returns the validated protocol parameters.
     pub fn get_parameters(&self) -> Result<Parameters> {
-        let parameters = self.override_parameters(Parameters::default());
+        let parameters = self.override_parameters(Parameters::for_new_network());
         (parameters.validate()).map_err(|error| UsageError(error.to_string()))?;
         Ok(parameters)
     }

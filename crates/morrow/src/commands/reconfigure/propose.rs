@@ -61,6 +61,9 @@ struct SettingArguments {
     /// The next bound on one message delay
     #[arg(long, value_name = "MS")]
     delay_bound_ms: Option<u64>,
+    /// The next size of a guarded view's committee. 62 makes five views certain up to 378 validators
+    #[arg(long, value_name = "SIZE", value_parser = clap::value_parser!(u64).range(1..=62))]
+    guard_committee_size: Option<u64>,
     /// The next version of the peer protocol
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
@@ -88,6 +91,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         settings: Settings {
             block_interval_ms: settings.block_interval_ms,
             delay_bound_ms: settings.delay_bound_ms,
+            guard_committee_size: settings.guard_committee_size,
             protocol_version: settings.protocol_version,
             data_budget: settings.data_budget,
             quorum: settings.quorum,

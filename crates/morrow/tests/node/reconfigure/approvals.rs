@@ -100,3 +100,12 @@ fn detached_signature_of_the_next_admin_key_makes_a_member_ready() {
     let output = network.read_output(submit);
     assert!(output.contains("Epoch 1 has a durable block."), "{output}");
 }
+
+#[test]
+fn new_network_has_the_largest_guard_committee_and_a_change_sets_it() {
+    let network = TestNetwork::start(&[]);
+    assert_eq!(network.get_network().parameters.guard_committee_size, 62);
+    network.read_output("reconfigure propose --directory . --channel c --guard-committee-size 8");
+    let change = network.run_script("tr -d ' ' < c/change.json");
+    assert!(change.contains("\"guard_committee_size\":8"), "{change}");
+}

@@ -33,6 +33,7 @@ fn invalid_changes_are_refused() {
     );
     for (flags, code, expected) in [
         ("", 2, "alters nothing"),
+        ("--guard-committee-size 63", 2, "63 is not in 1..=62"),
         ("--block-interval-ms 1", 1, "block_interval_ms is 1"),
         (
             "--protocol-version 9 --lane-weight 0=2",
