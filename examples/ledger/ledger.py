@@ -239,9 +239,12 @@ class Ledger:
             rows.append((sequence, block.header.height, *values))
         self._database.executemany("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?)", rows)
         if self._database.execute("SELECT 1 FROM withdrawn_entries LIMIT 1").fetchall():
-            # A transfer that is in the log again must not be paid again.
-            query = "DELETE FROM withdrawn_entries WHERE transfer_id = ? AND sender = ?"
-            self._database.executemany(query, (row[2:4] for row in rows))
+            # A transfer that is in the log again must not be paid again. Another can take its id.
+            query = (
+                "DELETE FROM withdrawn_entries "
+                "WHERE (transfer_id, sender, receiver, amount, currency) = (?, ?, ?, ?, ?)"
+            )
+            self._database.executemany(query, (row[2:7] for row in rows))
         balances.write_rows()
         return checksum
 

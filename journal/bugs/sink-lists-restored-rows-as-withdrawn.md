@@ -4,7 +4,7 @@ A model that tested the connectors found it. A second generation kept a block th
 
 **Cause.** Nothing removed a withdrawn row.
 
-**Fix.** The transaction that applies a transfer deletes the withdrawn row with its sender and id. That also covers a retry that the new generation orders.
+**Fix.** The transaction that applies a transfer deletes the withdrawn row with its sender, id and [contents](reused-id-erases-withdrawn-transfer.md). That also covers a retry that the new generation orders.
 
 **Cost.** After a generation, one more statement in each transaction of the sink. Tables from 0.5.0 lack the index on `withdrawn_transfers (id)`, so it scans that table. Rows that 0.5.0 has left stay.
 

@@ -345,6 +345,22 @@ def test_ledger_reverses_withdrawn_entries_only_after_the_acceptance(
     assert "the genesis file is outdated" in run_ledger(database, tmp_path, 0, 3)
 
 
+def test_ledger_lists_a_withdrawn_entry_whose_id_another_transfer_has_taken(
+    mock: MockNetwork, tmp_path: Path
+) -> None:
+    database = tmp_path / "ledger.db"
+    append_old_blocks(mock)
+    mock.write_directory(tmp_path)
+    assert run_ledger(database, tmp_path, 0, 3) == ""
+    document = start_generation(mock.log, 2, range(len(mock.validators)))
+    mock.log.append_block([mock.log.create_transfer(2, amount=1)])
+    serve_log(mock, mock.validators, document)
+    mock.write_directory(tmp_path)
+    assert run_ledger(database, tmp_path, 0, 3) == ""
+    output = subprocess.check_output([*LEDGER, "withdrawn", f"--database={database}"], text=True)
+    assert [json.loads(line)["amount"] for line in output.splitlines()] == [100]
+
+
 def test_ledger_enters_a_generation_that_withdraws_nothing_at_its_start(
     mock: MockNetwork, tmp_path: Path
 ) -> None:

@@ -191,10 +191,20 @@ def test_row_that_is_in_the_log_again_is_not_listed_as_withdrawn(
     restart_validators(devnet, f"{backup_script.format('newer')}; {start_generation('older')}")
     assert run_sink(devnet.directory, postgres.url, 1) == ""
     assert postgres.run_query("SELECT amount FROM withdrawn_transfers") == [["2"]]
+    # Other transfers with the same sender and id must stay listed.
+    edits = ["amount = 9", "currency = 'USD'", "memo = 'x'", "receiver = ''"]
+    postgres.run_query("CREATE TABLE original AS SELECT * FROM withdrawn_transfers")
+    for edit in edits:
+        name = edit.split()[0]
+        postgres.run_query(
+            f"CREATE TABLE edited AS TABLE original; UPDATE edited SET withdrawn_by = '{name}', "
+            f"{edit}; INSERT INTO withdrawn_transfers TABLE edited; DROP TABLE edited"
+        )
     restart_validators(devnet, start_generation("newer"))
     assert run_sink(devnet.directory, postgres.url, height) == ""
     assert postgres.run_query("SELECT amount FROM transfers") == [["2"]]
-    assert postgres.run_query("SELECT amount FROM withdrawn_transfers") == []
+    query = "SELECT encode(withdrawn_by, 'escape') FROM withdrawn_transfers ORDER BY 1"
+    assert postgres.run_query(query) == [edit.split()[:1] for edit in edits]
 
 
 def test_rows_that_an_earlier_recovery_has_abandoned_are_withdrawn(

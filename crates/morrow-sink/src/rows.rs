@@ -124,13 +124,15 @@ pub async fn withdraw_rows(
         .await?)
 }
 
-/// Deletes the withdrawn rows whose transfers are in the log again, from `first_sequence` on.
+/// Deletes the withdrawn rows whose transfers are in the log again, from `first_sequence` on. A sender
+/// can order another transfer under a withdrawn id, so the contents must be equal too.
 pub async fn delete_restored_rows(
     transaction: &Transaction<'_>,
     first_sequence: u64,
 ) -> Result<()> {
     let statement = "DELETE FROM withdrawn_transfers
-        WHERE (id, sender) IN (SELECT id, sender FROM transfers WHERE sequence >= $1)";
+        WHERE (id, sender, receiver, amount, currency, memo) IN
+            (SELECT id, sender, receiver, amount, currency, memo FROM transfers WHERE sequence >= $1)";
     transaction
         .execute(statement, &[&first_sequence.cast_signed()])
         .await?;
