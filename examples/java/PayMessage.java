@@ -384,9 +384,18 @@ record Message(String id, String definition, List<Payment> payments) {
         // A cancellation request, a rejection or a return can quote the whole original message.
         Node root = bodies.get(0).getParentNode();
         require("Document".equals(root.getLocalName()), "the message body is not in a Document");
-        for (Node node = root.getParentNode(); node != null; node = node.getParentNode()) {
-            require(!"Document".equals(node.getLocalName()),
-                    "the credit transfer is only quoted by a " + node.getNamespaceURI() + " message");
+        var documents = document.getElementsByTagNameNS("*", "Document");
+        for (int index = 0; documents.item(index) instanceof Element other; index++) {
+            int position = root.compareDocumentPosition(other);
+            require(other == root || (position & Node.DOCUMENT_POSITION_CONTAINED_BY) != 0,
+                    "the credit transfer is only quoted by a " + other.getNamespaceURI() + " message");
+        }
+        String type = TYPES_BY_BODY.get(bodies.get(0).getLocalName());
+        var headers = document.getElementsByTagNameNS("*", "AppHdr");
+        for (int index = 0; headers.item(index) instanceof Element header; index++) {
+            String headerType = Xml.findText(header, "MsgDefIdr").orElse(type);
+            require(headerType.startsWith(type),
+                    "the credit transfer is only quoted by a " + headerType + " message");
         }
         return bodies.get(0);
     }

@@ -166,9 +166,17 @@ def test_quoted_message_is_not_paid_but_one_in_an_envelope_is(hub: Hub) -> None:
         '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.056.001.08"><FIToFIPmtCxlReq>'
         f"<SplmtryData><Envlp>{document}</Envlp></SplmtryData></FIToFIPmtCxlReq></Document>"
     )
-    assert "only quoted" in hub.pay_message(cancellation).stderr
+    rejection = '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"/>'
+    header = "<AppHdr><MsgDefIdr>{}</MsgDefIdr></AppHdr>"
+    for message in [
+        cancellation,
+        f"<Envelope>{rejection}<Original>{document}</Original></Envelope>",
+        f"<Envelope>{header.format('admi.002.001.01')}<Original>{document}</Original></Envelope>",
+    ]:
+        assert "only quoted" in hub.pay_message(message).stderr
     assert hub.gateways.read_transfers() == []
-    assert hub.pay_message(f"<Envelope><AppHdr/>{document}</Envelope>").returncode == 0
+    for prefix in ["<AppHdr/>", header.format("pacs.008.001.08")]:
+        assert hub.pay_message(f"<Envelope>{prefix}{document}</Envelope>").returncode == 0
 
 
 def test_transaction_that_is_not_due_or_has_a_cover_is_not_paid(hub: Hub) -> None:
