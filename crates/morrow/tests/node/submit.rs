@@ -255,8 +255,7 @@ fn repeated_command_pays_once_after_an_outage() {
 
 #[test]
 fn rerun_after_an_outage_replaces_expired_ids() {
-    let mut network =
-        TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
+    let mut network = TestNetwork::start(&["--transfer-lifetime-ms=10000"]);
     let account = Account::generate_before_slot_end(&network, "bank");
     let submit = account.write_rows(&network, 1..=50);
     let runtime = tokio::runtime::Runtime::new().unwrap();

@@ -91,6 +91,7 @@ fn second_state_file_pays_nothing_again() {
 
 #[test]
 fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
+    // Without a quorum, a new process sends only within ten delay bounds of the last block.
     let mut network =
         TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
     let account = Account::generate_before_slot_end(&network, "bank");
@@ -132,6 +133,7 @@ fn copies_pay_once_while_the_attempts_of_both_are_in_flight() {
 
 #[test]
 fn copy_pays_once_while_the_attempts_of_a_file_are_in_flight() {
+    // Without a quorum, a new process sends only within ten delay bounds of the last block.
     let mut network =
         TestNetwork::start(&["--transfer-lifetime-ms=10000", "--delay-bound-ms=1000"]);
     let account = Account::generate_before_slot_end(&network, "bank");

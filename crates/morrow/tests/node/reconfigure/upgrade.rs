@@ -109,6 +109,11 @@ async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
     );
 
     network.wait_until_ready(5);
+    // A ready validator may still be fetching earlier handovers. A whole one must have all of them.
+    let ready_at = std::time::Instant::now();
+    network.wait_for_metric(5, "morrow_whole", 1.0);
+    let delay = ready_at.elapsed();
+    assert!(delay.as_secs() < 10, "whole {delay:?} after it was ready");
     for epoch in 0..4 {
         let name = format!("receipt-{epoch}.json");
         network.read_output(&format!("verify {name} --genesis original.json"));
@@ -126,9 +131,7 @@ async fn network_that_version_0_4_reshared_opens_whole_and_gets_a_fresh_key() {
         );
     }
     network.read_output("archive verify blocks.archive --genesis genesis.json");
-    // A ready validator may still be fetching earlier handovers. A whole one must have all of them.
     let export = "archive export --data-directory validator-5/data --genesis genesis.json --from-height 1 --output";
-    network.wait_for_metric(5, "morrow_whole", 1.0);
     network.read_output(&format!("{export} new.archive"));
     network.terminate_validators(5..6);
     network.run_script("rm validator-5/data/epochs.log");
