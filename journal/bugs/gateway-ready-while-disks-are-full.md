@@ -23,4 +23,4 @@ and repeats of paid references. The nginx example sends them to the second gatew
 
 ## Test
 
-`only_a_majority_of_unready_validators_shows_that_none_is_ready`. It covers the rule, and no test of the project covers the polling.
+`only_a_majority_of_unready_validators_shows_that_none_is_ready`. It covers the rule, and `reload_does_not_end_an_outage_of_every_listed_validator` the polling.

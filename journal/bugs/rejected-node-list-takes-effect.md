@@ -4,6 +4,8 @@ A model that tested [another fix](other-member-reloads-gateway-token.md), which 
 
 **Cause.** Connecting stores the list in `NodeDiscovery`, before the rest of the reload is checked.
 
-**Partial fix.** The gateway loads its policy before it connects. That was checked only on real processes, and the suite has no test.
+**First fix.** The gateway loaded its policy before it connected. That left a gateway's genesis file and the certificates of both services, whose checks must come last.
 
-**It stays open,** by reading, if a gateway's reload fails on its genesis file, or an observer's on its certificates. `create_connectors` should return the list, and only a successful reload should store it.
+**Fix.** A failed reload restores the previous list and client certificate, in a gateway and in an observer. Returning the list from `create_connectors` instead would have changed every command that connects.
+
+**Test.** `node_list_of_a_rejected_reload_does_not_take_effect_at_a_change_of_members`, for the gateway.

@@ -112,7 +112,12 @@ async fn monitor_nodes(gateway: &Gateway) {
     );
     let outage_monitor = async {
         loop {
-            outage.notified().await;
+            // A reload can have interrupted the monitor of an outage.
+            if gateway.lacks_ready_validator.load(Ordering::Relaxed) {
+                wait_for_followed_header(gateway).await;
+            } else {
+                outage.notified().await;
+            }
             monitor_outage(gateway, &connectors).await;
         }
     };
@@ -136,13 +141,17 @@ async fn monitor_outage(gateway: &Gateway, connectors: &[Connector]) {
     }
 }
 
+async fn wait_for_followed_header(gateway: &Gateway) {
+    while gateway.payer.get_followed_header().is_none() {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
 /// It never returns.
 async fn fetch_earlier_receipts(gateway: &Gateway) {
     loop {
         // The log must have confirmed the state file's payments.
-        while gateway.payer.get_followed_header().is_none() {
-            sleep(RETRY_DELAY).await;
-        }
+        wait_for_followed_header(gateway).await;
         match gateway.payer.fetch_earlier_receipts().await {
             Ok(true) => return std::future::pending().await,
             Ok(false) => {

@@ -71,8 +71,8 @@ struct Gateway {
     shutdown: CancellationToken,
     /// True until the first check.
     is_blocked_by_server_user: AtomicBool,
-    /// Whether blocks arrive, but no listed validator is ready for transfers.
-    lacks_ready_validator: AtomicBool,
+    /// Whether blocks arrive, but no listed validator is ready for transfers. It outlives a reload.
+    lacks_ready_validator: Arc<AtomicBool>,
 }
 
 /// A handle to the gateway. Clones share it.
@@ -91,7 +91,7 @@ impl Server {
             metrics: Metrics::new()?.into(),
             shutdown: CancellationToken::new(),
             is_blocked_by_server_user: true.into(),
-            lacks_ready_validator: false.into(),
+            lacks_ready_validator: Arc::default(),
         };
         Ok(Self(watch::Sender::new(gateway.into())))
     }
@@ -126,7 +126,7 @@ impl Server {
             metrics: previous.metrics.clone(),
             shutdown: previous.shutdown.clone(),
             is_blocked_by_server_user: true.into(),
-            lacks_ready_validator: false.into(),
+            lacks_ready_validator: previous.lacks_ready_validator.clone(),
         }));
     }
 

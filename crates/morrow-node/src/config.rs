@@ -211,6 +211,12 @@ impl Config {
         )
     }
 
+    /// Returns `id_directory`, or else the directory of `key_file`.
+    pub(crate) fn get_id_directory(&self) -> Result<PathBuf> {
+        let key_directory = self.to_key_directory().get_path()?;
+        Ok(self.id_directory.clone().unwrap_or(key_directory))
+    }
+
     /// Reads and validates the file at `path`. Relative paths in it start at its directory.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config = Self::parse(&read_text_file(path)?)

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use nix::sys::signal::{SIGHUP, SigSet};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, oneshot};
@@ -73,7 +74,14 @@ impl ReloadSignal {
     /// step of its start.
     pub fn install_handler() -> Result<Self> {
         let hangups = signal(SignalKind::hangup()).context("cannot install the SIGHUP handler")?;
+        SigSet::from(SIGHUP).thread_unblock()?;
         Ok(Self(hangups))
+    }
+
+    /// Keeps SIGHUP pending across an `exec` of this thread, until the next binary calls
+    /// [`Self::install_handler`]. Without that, the signal would end it.
+    pub fn defer_signal() -> Result<()> {
+        Ok(SigSet::from(SIGHUP).thread_block()?)
     }
 
     /// Runs `reload` on a thread of its own after each SIGHUP, and logs its result. It must change

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use morrow_keys::AccessDenied;
 use morrow_node::{Release, check_takeover, format_check_success, select_release};
-use morrow_service::signals::exit_on_stop_signal;
+use morrow_service::signals::{ReloadSignal, exit_on_stop_signal};
 
 use crate::network::process::NodeArguments;
 use crate::output::print_line;
@@ -86,6 +86,7 @@ impl Switch {
         stop_signal: impl Future<Output = ()>,
     ) -> Result<Option<Self>> {
         exit_on_stop_signal()?;
+        ReloadSignal::defer_signal()?;
         let result = tokio::time::timeout(SIGNAL_DELIVERY_TIMEOUT, stop_signal).await;
         Ok(result.is_err().then_some(Self { release, arguments }))
     }

@@ -7,13 +7,13 @@ use morrow_dkg::{MessageSet, Participant};
 use morrow_keys::{StoredShare, ValidatorKeys, get_share_label, save_epoch_keys, save_group_keys};
 use morrow_types::Configuration;
 
-use super::KeyStore;
 use super::addresses::{list_address_edits, read_address, update_addresses};
 use super::card_secret::OwnCard;
 use super::change_file::INCOMPLETE_MESSAGE;
 use super::joiner::create_vote_log;
 use super::key_store::LocalChange;
 use super::step::Session;
+use super::{KeyStore, RunningNetwork};
 use crate::files::{format_json, replace_file};
 
 /// Stores this member's share from the ceremony in `channel`, where its validator finds it, and
@@ -39,6 +39,7 @@ pub fn finish_ceremony(
         &state.message_set,
         (&card, &participant),
         nodes_path,
+        None,
     )?;
     lines.extend(update_addresses(store, &change.proposed, |member| {
         read_address(channel, member.id.as_usize())
@@ -54,6 +55,7 @@ pub(super) fn store_share(
     message_set: &MessageSet,
     (card, participant): (&OwnCard, &Participant),
     nodes_path: Option<&Path>,
+    network: Option<&RunningNetwork>,
 ) -> Result<Vec<String>> {
     // After the handover, another member's open complaint must not keep this one from voting.
     let next = if change.is_active() {
@@ -78,7 +80,7 @@ pub(super) fn store_share(
     let is_joiner = current.change.find_member(member).is_none();
     if is_joiner {
         check_single_identity(store, &next, &keys)?;
-        lines.extend(create_vote_log(store, change, member, nodes_path)?);
+        lines.extend(create_vote_log(store, change, member, nodes_path, network)?);
     }
     store.keys.mark_genesis_share(&store.key_directory)?;
     save_group_keys(&store.key_directory, &store.verifier.get_table())?;

@@ -55,18 +55,21 @@ pub(super) fn save_node_list(store: &KeyStore, mut list: NodeList) -> Result<()>
 ///
 /// An empty vote log states that the member has never voted. A restore from a backup removes every
 /// local trace of its votes, so only the network can confirm that, by not having activated the change.
+/// If the saved node list cannot, `network` is asked.
 pub(super) fn create_vote_log(
     store: &KeyStore,
     change: &LocalChange,
     joiner: MemberId,
     nodes_path: Option<&Path>,
+    network: Option<&RunningNetwork>,
 ) -> Result<Option<String>> {
     let directory = &store.config.data_directory;
     let default_path = store.directory.join(NODE_LIST_FILE_NAME);
     let epoch = change.proposed.change.epoch;
     let nodes_path = nodes_path.unwrap_or(&default_path);
     let has_started = RunningNetwork::open(&store.config.genesis, nodes_path)
-        .and_then(|network| network.has_epoch_started(epoch))
+        .and_then(|saved| saved.has_epoch_started(epoch))
+        .or_else(|error| network.ok_or(error)?.has_epoch_started(epoch))
         .with_context(|| {
             format!(
                 "cannot confirm that this joiner has never voted; list at least a quorum of running members in {}",

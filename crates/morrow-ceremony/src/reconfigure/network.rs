@@ -1,5 +1,6 @@
 //! What the running network says about its configuration.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -80,6 +81,29 @@ impl RunningNetwork {
                 }
             }
         })
+    }
+
+    /// Fails unless the listed nodes can show that a document does not exist. That takes a ready member
+    /// or a quorum, because a joiner's validator and a wiped one start without documents.
+    pub fn check_document_sources(&self) -> Result<()> {
+        let current = self.fetch_configuration()?;
+        let statuses = self.call_validators(async |connector| connector.get_status().await)?;
+        let (mut members, mut has_ready_member) = (BTreeSet::new(), false);
+        for status in statuses {
+            if (current.change.iter_member_ids())
+                .any(|id| status.validator_index == u32::from(id.0))
+            {
+                members.insert(status.validator_index);
+                has_ready_member |= status.is_ready;
+            }
+        }
+        anyhow::ensure!(
+            has_ready_member || members.len() >= current.get_quorum(),
+            "no listed node is a ready member, and {} members have answered, expected {}",
+            members.len(),
+            current.get_quorum()
+        );
+        Ok(())
     }
 
     /// Returns the successful answers. Fails if there is none.

@@ -35,6 +35,11 @@ pub(crate) trait DocumentAccess {
         None
     }
 
+    /// Returns the nodes that a command has listed, unless this is a validator.
+    fn get_network(&self) -> Option<&RunningNetwork> {
+        None
+    }
+
     /// Returns the time in milliseconds, so that a version also exceeds those that are not known here.
     fn choose_version(&self, topic: Topic, author: PublicKey) -> u64 {
         let held = self.read_documents(|set| set.find_document(topic, author).map(|it| it.version));
@@ -213,6 +218,10 @@ fn fetch_scope(network: &RunningNetwork) -> Result<DocumentScope> {
 impl DocumentAccess for RemoteDocuments<'_> {
     fn read_documents<T>(&self, read: impl FnOnce(&DocumentSet) -> T) -> T {
         read(&self.set.borrow())
+    }
+
+    fn get_network(&self) -> Option<&RunningNetwork> {
+        Some(self.network)
     }
 
     fn publish_document(&self, document: Document) -> Result<()> {

@@ -48,7 +48,12 @@ struct State {
     /// The epoch in which each source's records were read, and their digest.
     digests: BTreeMap<Option<MemberId>, (u64, Vec<u8>)>,
     sources: Vec<Connector>,
-    /// The entries of the latest node list, and the certificate for the addresses in records.
+    list: LoadedNodeList,
+}
+
+/// The entries of a node list, and the certificate for the addresses in records.
+#[derive(Clone, Default)]
+pub struct LoadedNodeList {
     listed: Vec<Connector>,
     identity: Option<Identity>,
 }
@@ -108,7 +113,7 @@ impl NodeDiscovery {
         if self.cache.get().is_none() {
             state.warn_of_outdated_entries(&list.nodes[1..]);
         }
-        (state.listed, state.identity) = (listed, identity);
+        state.list = LoadedNodeList { listed, identity };
         drop(state);
         Ok(self.update_connectors())
     }
@@ -117,7 +122,7 @@ impl NodeDiscovery {
     /// no file. Panics unless that list had `member_records`.
     pub fn update_connectors(&self) -> Vec<Connector> {
         let mut state = self.lock_state();
-        let (listed, identity) = (state.listed.clone(), state.identity.clone());
+        let LoadedNodeList { listed, identity } = state.list.clone();
         let mut members =
             BTreeMap::from_iter(listed.iter().map(|it| (it.listed_member, it.clone())));
         for connector in state.list_published_connectors(&identity) {
@@ -133,6 +138,22 @@ impl NodeDiscovery {
         state.sources =
             Vec::from_iter([listed[0].clone()].into_iter().chain(members.into_values()));
         state.sources.clone()
+    }
+
+    /// Returns the list of the last call of [`Self::create_connectors`].
+    pub fn get_list(&self) -> LoadedNodeList {
+        self.lock_state().list.clone()
+    }
+
+    /// Undoes the calls of [`Self::create_connectors`] since [`Self::get_list`] returned `list`.
+    pub fn restore_list(&self, list: LoadedNodeList) {
+        let is_empty = list.listed.is_empty();
+        let mut state = self.lock_state();
+        (state.list, state.sources) = (list, Vec::new());
+        drop(state);
+        if !is_empty {
+            self.update_connectors();
+        }
     }
 
     /// Notifies one waiter whenever [`Self::create_connectors`] may return other members.

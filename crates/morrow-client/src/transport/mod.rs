@@ -42,7 +42,7 @@ use std::time::{Duration, SystemTime};
 pub use attempt_log::AttemptRecord;
 pub use client::{Client, ClientConfig};
 pub use connector::{Connector, get_first_status};
-pub use discovery::NodeDiscovery;
+pub use discovery::{LoadedNodeList, NodeDiscovery};
 pub use driver::Snapshot;
 pub use endpoint::encode_certificates;
 pub use filtered_channel::FilteredChannel;

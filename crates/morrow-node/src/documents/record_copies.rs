@@ -1,4 +1,4 @@
-//! Copies of the member records in the key directory.
+//! Copies of the member records in the id directory, which is writable even if the keys are not.
 //!
 //! If every data directory is restored from a backup, no other copy of the latest records is left,
 //! and an earlier record would admit the certificates that its member has since revoked.
@@ -32,8 +32,8 @@ pub struct RecordCopies {
 
 impl RecordCopies {
     /// A missing or damaged file is written again from the replicated record.
-    pub fn open(key_file: &Path, own_member: MemberId) -> Self {
-        let directory = key_file.with_file_name(DIRECTORY_NAME);
+    pub fn open(id_directory: &Path, own_member: MemberId) -> Self {
+        let directory = id_directory.join(DIRECTORY_NAME);
         let entries = directory.read_dir().into_iter().flatten().flatten();
         let saved = entries.filter_map(|entry| {
             let member = MemberId(entry.file_name().to_str()?.parse().ok()?);
@@ -56,7 +56,7 @@ impl RecordCopies {
     pub(super) fn restore_records(&self, store: &DocumentStore) {
         for (member, (_, document)) in &self.saved {
             if store.add_copy(document) == Ok(true) {
-                tracing::info!(%member, "restored a member record from the key directory");
+                tracing::info!(%member, "restored a member record from its saved copy");
             }
         }
     }

@@ -322,7 +322,6 @@ fn record_from_before_the_current_epoch_is_no_next_record() {
 #[test]
 fn key_directory_keeps_the_latest_record_for_a_restored_data_directory() {
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
-    let key_file = directory.path().join("validator.key");
     for (held_version, expected_version) in [(2, 2), (1, 2), (3, 3), (2, 3)] {
         let data_directory = tempfile::tempdir().unwrap();
         let store = DocumentStore::open(
@@ -332,7 +331,7 @@ fn key_directory_keeps_the_latest_record_for_a_restored_data_directory() {
         store
             .add_copy(&fixture.sign_record(held_version, "a:1"))
             .unwrap();
-        let mut copies = RecordCopies::open(&key_file, MemberId(0));
+        let mut copies = RecordCopies::open(directory.path(), MemberId(0));
         copies.restore_records(&store);
         copies.save_next_record(&store, Instant::now());
         let version = store.read_set(|set| set.iter_records().next().unwrap().1.version);
@@ -351,7 +350,7 @@ fn known_issue_replaced_record_does_not_return_with_a_restored_key_directory() {
         let scope = fixture.create_set().get_scope().clone();
         let store = DocumentStore::open(data_directory.path(), scope);
         (store.add_copy(&fixture.sign_record(held_version, "a:1"))).unwrap();
-        let mut copies = RecordCopies::open(&key_directory.join("validator.key"), MemberId(0));
+        let mut copies = RecordCopies::open(key_directory, MemberId(0));
         copies.restore_records(&store);
         copies.save_next_record(&store, Instant::now());
         store.read_set(|set| set.iter_records().next().map(|it| it.1.version))
@@ -386,7 +385,7 @@ fn readiness_with_an_invalid_signature_does_not_count() {
 fn record_of_another_member_is_saved_once_a_minute() {
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
     let store = DocumentStore::open(directory.path(), fixture.create_set().get_scope().clone());
-    let mut copies = RecordCopies::open(&directory.path().join("validator.key"), MemberId(0));
+    let mut copies = RecordCopies::open(directory.path(), MemberId(0));
     let start = Instant::now();
     for (version, seconds, expected_version) in [(1, 0, 1), (2, 59, 1), (2, 60, 2)] {
         store

@@ -95,7 +95,7 @@ impl Starter<'_> {
             supervisor,
             document_store.clone(),
             RecordApplier::new(authenticator.clone(), peer_addresses.clone()),
-            RecordCopies::open(&setup.config.key_file, setup.index),
+            RecordCopies::open(&setup.config.get_id_directory()?, setup.index),
             genesis.clone(),
             snapshot.clone(),
             bulk_handle.clone(),

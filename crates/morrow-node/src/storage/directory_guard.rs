@@ -44,8 +44,7 @@ struct State {
 
 /// Returns the id directory of `config`. Fails unless the validator can keep its ids there.
 fn check_id_directory(config: &Config) -> Result<PathBuf> {
-    let key_directory = config.to_key_directory().get_path()?;
-    let path = config.id_directory.clone().unwrap_or(key_directory);
+    let path = config.get_id_directory()?;
     let is_in_memory = |path: &Path| {
         statfs(path).map(|volume| MEMORY_FILE_SYSTEMS.contains(&(volume.f_type as u32)))
     };

@@ -276,6 +276,19 @@ impl ConnectionArguments {
         (self.uses_records.load(Ordering::Relaxed)).then(|| discovery.update_connectors())
     }
 
+    /// Runs `reload`. If that fails, later changes of members use the previous node list.
+    pub fn run_reload(&self, reload: impl FnOnce() -> Result<()>) -> Result<()> {
+        let discovery = self.get_discovery()?;
+        let (list, uses_records) = (
+            discovery.get_list(),
+            self.uses_records.load(Ordering::Relaxed),
+        );
+        reload().inspect_err(|_| {
+            discovery.restore_list(list);
+            self.uses_records.store(uses_records, Ordering::Relaxed);
+        })
+    }
+
     /// Builds a client whose preferred validator is the one that the flags name first.
     pub async fn connect(&self, mut config: ClientConfig) -> Result<Client> {
         let (network, verifier) = configure_client(self.load_genesis()?, &mut config);

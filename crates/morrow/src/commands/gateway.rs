@@ -149,7 +149,6 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
                              node_error: &mut Option<anyhow::Error>| {
         Handle::current().block_on(apply_cutover(&arguments.account.read_key()?, &state_file))?;
         let credentials = arguments.load_credentials()?;
-        // Connecting stores the node list for later changes of members, so it comes after the other files.
         let policy = arguments.policy.load_policy()?;
         let client = match Handle::current().block_on(arguments.connect_client()) {
             // An outage of the nodes must not keep a withdrawn token valid.
@@ -190,11 +189,13 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
             return Ok(());
         }
         let (mut node_error, mut next_policy) = (None, loaded_policy.clone());
-        let result = reload_files(&arguments, previous_client, &mut node_error);
-        reloaded.apply_reload(result.map(|(client, credentials, policy)| {
-            next_policy.clone_from(&policy);
-            create_settings(client, credentials, policy)
-        }))?;
+        arguments.connection.run_reload(|| {
+            let result = reload_files(&arguments, previous_client, &mut node_error);
+            reloaded.apply_reload(result.map(|(client, credentials, policy)| {
+                next_policy.clone_from(&policy);
+                create_settings(client, credentials, policy)
+            }))
+        })?;
         *loaded_policy = next_policy;
         if let Some(error) = node_error {
             reloaded.report_client_reload_failure(&error);

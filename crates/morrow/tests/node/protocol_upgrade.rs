@@ -157,6 +157,26 @@ fn loaded_network_switches_in_place_and_drops_one_time_flags() {
 }
 
 #[test]
+fn sighup_before_the_next_binary_has_a_handler_reloads_it() {
+    let mut network = TestNetwork::initialize_with_next_release();
+    // Unlike some shells, Python keeps the signal mask.
+    let script = format!(
+        "#!/usr/bin/env python3
+import os, signal, sys
+if '--check-protocol' not in sys.argv:
+    os.kill(os.getpid(), signal.SIGHUP)
+os.environ['MORROW_SIMULATED_PROTOCOL'] = '{NEXT}'
+os.execv({:?}, sys.argv)
+",
+        env!("CARGO_BIN_EXE_morrow")
+    );
+    network.install_release(3, NEXT, script);
+    network.start_validators(0..4);
+    network.upgrade_members(NEXT, 0..4);
+    network.wait_for_log(3, "configuration reloaded");
+}
+
+#[test]
 fn unusable_binary_leaves_its_member_unprepared_and_payments_continue() {
     let mut network = TestNetwork::initialize_with_next_release();
     network.start_validators(0..4);

@@ -215,6 +215,7 @@ impl Attempt {
                 message_set,
                 (&ceremony.card, &ceremony.participant),
                 None,
+                documents.get_network(),
             )?;
             lines.extend(update_addresses(&store, &self.proposed, |member| {
                 Ok(find_record(documents, member.admin_key)

@@ -103,7 +103,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let (observer, arguments) = (observer.clone(), arguments.clone());
             move |scope| {
                 if scope == ReloadScope::Files {
-                    return reload_files(&observer, api.as_ref(), &arguments);
+                    let reload = || reload_files(&observer, api.as_ref(), &arguments);
+                    return arguments.connection.run_reload(reload);
                 }
                 if let Some(sources) = arguments.connection.update_connectors() {
                     observer.replace_sources(sources);

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use morrow_ceremony::reconfigure::{PendingChange, RemoteDocuments, read_change_status};
 
 use super::open_network;
@@ -33,6 +33,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .map(PendingChange::read_status)
             .collect::<Result<_>>()?,
     };
+    if statuses.is_empty() {
+        (network.check_document_sources()).context("cannot tell whether a change is pending")?;
+    }
     if arguments.json {
         statuses.iter().try_for_each(|it| print_json(&it.json))
     } else if statuses.is_empty() {

@@ -93,3 +93,28 @@ fn exported_list_omits_a_member_that_claims_the_url_of_another() {
     let output = network.run_client(&format!("{export} later"));
     crate::support::assert_failure(&output, 1, "no listed node gives the member records");
 }
+
+#[test]
+fn node_list_of_a_rejected_reload_does_not_take_effect_at_a_change_of_members() {
+    let network = TestNetwork::start(&[]);
+    let write_list = |indexes: &[usize]| {
+        let create_node = |id: &usize| json!({ "index": id, "url": get_api_url(&network, *id) });
+        let nodes = Vec::from_iter(indexes.iter().map(create_node));
+        let list = json!({ "format_version": 1, "nodes": nodes, "member_records": {} });
+        network.write_file("own.json", list.to_string());
+    };
+    write_list(&[0, 1, 2]);
+    network.write_file("own-genesis.json", network.read_file("genesis.json"));
+    let account = Account::generate(&network, "bank");
+    let flags = "--nodes own.json --genesis own-genesis.json";
+    let gateway = GatewayProcess::start(&network, &account, flags);
+
+    write_list(&[0]);
+    let other_genesis = TestNetwork::initialize(&[]).read_file("genesis.json");
+    network.write_file("own-genesis.json", other_genesis);
+    send_signal(gateway.child.id(), Signal::HUP);
+    gateway.wait_for_log("keeping the previous one");
+
+    publish_api(&network, 3, &get_api_url(&network, 3));
+    gateway.client.wait_for_metric("nodes{state=\"current\"} 4");
+}

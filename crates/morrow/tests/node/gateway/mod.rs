@@ -112,6 +112,10 @@ impl GatewayProcess {
         wait_until("the reload is logged", || count_reloads() > earlier_count);
     }
 
+    fn wait_for_log(&self, expected: &str) {
+        wait_until(expected, || self.read_log().contains(expected));
+    }
+
     fn read_log(&self) -> String {
         fs::read_to_string(&self.log_path).unwrap_or_default()
     }

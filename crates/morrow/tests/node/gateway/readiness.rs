@@ -138,3 +138,31 @@ fn failing_listing_does_not_interrupt_the_download_of_blocks() {
         sleep(Duration::from_millis(200));
     }
 }
+
+#[test]
+fn reload_does_not_end_an_outage_of_every_listed_validator() {
+    let mut network = TestNetwork::initialize(&[]);
+    // Like one with a full disk, this validator is unready, and still serves new blocks.
+    let mut command = network.create_validator_command(3);
+    command.args(["--min-epoch", "1"]);
+    network.spawn(3, command);
+    network.start_validators(0..3);
+    network.wait_for_more_blocks(3, 1);
+    let mut nodes = network.read_nodes();
+    nodes.nodes.drain(..3);
+    network.write_file("own.json", json!(nodes).to_string());
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "--nodes own.json");
+    gateway.wait_for_log("no listed validator is ready");
+
+    gateway.reload_config();
+    // Until the first block arrives, the reason is another one.
+    wait_until("the outage is the reason again", || {
+        let (status, body) = gateway.client.try_request("GET /readyz", "").unwrap();
+        assert_eq!(status, 503);
+        body.contains("no listed validator is ready")
+    });
+    network.write_file("own.json", network.read_file("nodes.json"));
+    gateway.reload_config();
+    gateway.client.wait_for_status("GET /readyz", 200);
+}

@@ -310,8 +310,7 @@ fn member_that_has_lost_its_key_files_receives_a_share_like_a_joiner() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_receive_uses_its_own_node_list() {
+fn receive_uses_its_own_node_list() {
     let network = TestNetwork::start(&[]);
     let (address, api_address) = (network.get_address(4, 0), network.get_address(1, 1));
     network.read_output(&format!(
@@ -326,12 +325,7 @@ fn known_issue_receive_uses_its_own_node_list() {
     network.approve_digest(1..5, &format!("{digest} --confirm {code}"));
     let output =
         network.run_client("reconfigure receive --directory . --config validator-4/config.toml");
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        !error.contains("1 nodes are listed"),
-        "known issue: receive asks only the node that card was given"
-    );
-    assert!(output.status.success(), "{error}");
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]
@@ -413,8 +407,7 @@ fn wiped_validator_alone_extends_the_latest_record_and_gives_it_to_a_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_validator_without_documents_does_not_deny_a_pending_change() {
+fn validator_without_documents_does_not_deny_a_pending_change() {
     let mut network = TestNetwork::start(&[]);
     network.publish_change(0, "--lane-weight 1=2");
     network.terminate_validators(0..4);
@@ -428,11 +421,8 @@ fn known_issue_validator_without_documents_does_not_deny_a_pending_change() {
         "reconfigure status --genesis genesis.json --node http://{}",
         network.get_address(3, 1)
     ));
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(
-        !text.contains("No change is pending"),
-        "known issue: {text}"
-    );
+    assert!(output.stdout.is_empty(), "{output:?}");
+    assert_failure(&output, 1, "cannot tell whether a change is pending");
 }
 
 #[test]
@@ -653,4 +643,22 @@ fn known_issue_skipped_member_gets_its_share_after_a_generation_that_abandons_th
         is_voting,
         "known issue: member 3 votes only after another refresh"
     );
+}
+
+#[test]
+fn id_directory_keeps_the_records_for_a_read_only_key_directory() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir validator-3/id-directory");
+    network.start_validators(0..4);
+    let address = network.get_address(3, 0);
+    network.read_output(&format!(
+        "member publish --directory . --config validator-3/config.toml --address {address}"
+    ));
+    wait_until("the record is saved", || {
+        (network.get_path(3, "id-directory/member-records/3")).exists()
+    });
+    network.terminate_validators(0..4);
+    network.run_script("rm -rf validator-3/{data,member-records}");
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_log(3, "restored a member record");
 }
