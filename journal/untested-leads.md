@@ -61,7 +61,6 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Keys | A short failure to unseal advises deleting an intact pending share. Seen once. |
 | Keys | `member-records/` could fill a small key volume. SIGTERM while votes are withheld exited with 1 once. |
 | Catch-up | With pruning peers, a joiner was not whole for 117 s beside one `stall-downloads` member. Seen once. |
-| Clients | The Java example may pay a message that is quoted outside any `Document`. |
 | Clients | A hung database may double the sink's timeout. |
 | Clients | A search beyond the log without a quorum says "cannot determine the current members", which misleads. |
 | Proxies | A local user could bind HAProxy's abstract socket before it starts. |
