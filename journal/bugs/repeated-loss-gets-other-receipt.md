@@ -1,15 +1,41 @@
 # A lost payment got the receipt of another use of its reference
 
-Found by a model that tested the fixes of the state file on real processes.
+Found by a model that tested the fixes of the state file on real processes. **One narrow case is open.**
 
 A generation withdrew two uses of one reference. The first repeat was paid, and the second got its receipt and left the list of losses.
 
 **Cause.** A [fix](window-refuses-lost-payment.md) had stopped the window during a generation's gap, so all creation times in the gap compared as equal.
+The first fix stored the creation time in the row. That left every other copy, which knows the payment only from the log, and took its block's time for the request's.
+The simulation skipped exactly these lookups.
 
-**Fix.** A row that the file has sent keeps its request's creation time, and a request more than a window from that conflicts. Its loss moves to `possibly_repaid_payments`. A row from the log is compared without skipping the gap.
+## Fix
 
-**Cost.** The second use needs another reference, and another copy answers an old repaid request with a conflict.
+- A row that the file has sent keeps its request's creation time, and a request more than a window from that conflicts.
+- A row from the log answers no request that was created over five minutes after its block, because no such request can have been paid by it. The limit was a whole window, so with `24h` a daily order got yesterday's receipt if that payment was at all late.
+- If a generation's last kept block is about a window before a payment, two uses can have been waiting. A request from before the generation then needs the row's exact creation time.
+- The list of losses has each use, and drops one only if the repayment cannot be another.
 
-**Open.** A copy that knows a late payment only from the log still gives its receipt to an equal request that was created within a window of that block. The simulation does not check lookups of a reused reference once a generation has withdrawn one of its uses.
+The simulation checks those lookups again, and has a second workload with many reused references and long rollbacks. It failed at seed 27 without the fix.
+It then found two faults of the list: a loss was attributed to a generation that had not withdrawn it, and an old use's receipt removed the next use's attempt. Both workloads pass 10,000 seeds.
 
-**Test.** `late_repayment_does_not_answer_the_next_use_of_its_reference`. The expected failure `known_issue_late_payment_from_the_log_does_not_answer_the_next_use_of_its_reference` shows what stays open.
+## What remains
+
+A request is paid almost a window late, or after a generation. An equal request with the same reference is created before that block or within five minutes after it, and goes to another state file. It gets the late payment's receipt.
+That state file sees the same log as for a repeat of a prompt payment, so only more information in the log, or a conflict for ordinary repeats, can close it:
+
+| Option (reasoned, not built) | Verdict |
+|---|---|
+| The creation time in the memo or the deadline | Receivers would get another memo than the payer gave, a full memo has no room, and a request's own deadline has the field. |
+| The creation time in the signature's nonce | Release 0.5.0 would take it for another spelling, and pay again. A token has no such nonce. |
+| Another tag for a late payment | Two copies would sign two ids for a retry with a new time. |
+| Send nothing in the last slot and five minutes of the window | It leaves nothing of a window of ten minutes, and forbids the repeats after a generation. |
+
+## Cost
+
+On another copy, a retry with a new creation time conflicts after five minutes. So does a request from before a generation, or from its first ten minutes, if the outage lasted about a window.
+A second lost use needs another reference.
+
+## Test
+
+`late_repayment_does_not_answer_the_next_use_of_its_reference`, `late_payment_from_the_log_answers_no_request_that_was_created_after_it`, `each_lost_use_of_a_reference_is_listed` and `no_schedule_confuses_the_uses_of_a_reference`.
+The expected failure `known_issue_late_payment_from_the_log_does_not_answer_the_next_use_of_its_reference` shows what stays open.

@@ -16,7 +16,7 @@ A payment or a lookup conflicts if the two are over a window apart, allowing a s
 which is the shortest window, or if the state file has another payment of the reference that may be the request's.
 
 A review of that fix found that a payment's time is not enough: after a generation, two lost uses of one reference are repeated within minutes. A row that the file itself has sent therefore keeps its request's creation time, in 8 bytes.
-Another copy knows only the payment's time, so there a request within one window of a late payment still gets that receipt if the contents are equal.
+Another copy knows only the payment's time, and has [stricter limits](repeated-loss-gets-other-receipt.md).
 
 ## Options
 

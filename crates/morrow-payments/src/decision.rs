@@ -137,7 +137,8 @@ pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
             }
         }
     };
-    match (engine.check_window(order.origin)).or(find_interrupted_payment(engine, order)?) {
+    let refusal = engine.check_window(order.origin, decision.get_tag())?;
+    match refusal.or(find_interrupted_payment(engine, order)?) {
         Some(refusal) => refuse(refusal, false),
         None => Ok((engine.check_creation_lead(order.origin)).map_or(decision, Decision::Unknown)),
     }
@@ -237,8 +238,8 @@ fn look_up_state(
             return Ok(None);
         }
         Resolution::OtherSpelling { other, .. } if has_competed(&other, reference) => other,
-        _ => {
-            let refusal = origin.and_then(|it| engine.check_window(it));
+        Resolution::Unused(tag) | Resolution::OtherSpelling { own_tag: tag, .. } => {
+            let refusal = origin.map_or(Ok(None), |it| engine.check_window(it, Some(tag)))?;
             return Ok(Some(
                 refusal.map_or(ReferenceState::Absent, ReferenceState::Refused),
             ));

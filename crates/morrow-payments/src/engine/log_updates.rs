@@ -176,7 +176,9 @@ impl Engine {
                     Entry::from_payment(self.network_number, id, &payment).into_payment(receipt);
                 paid.transfer = Some(receipt.transfer.clone());
                 if let Some(entry) = entry {
-                    if other.is_none() {
+                    let is_later_use =
+                        entry.settlement.is_none() && self.may_be_forgotten(&paid, &entry);
+                    if other.is_none() && !is_later_use {
                         self.remove_entry(&entry);
                     }
                     self.copy_reference(entry, &mut paid, transfer);

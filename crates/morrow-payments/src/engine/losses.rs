@@ -6,9 +6,11 @@ use anyhow::Result;
 use morrow_types::{Height, TransferId};
 use serde::Serialize;
 
+use super::window::MAX_CREATION_LEAD_MS;
 use super::{Engine, Entry, LostRow, RowBounds};
 use crate::decision::find_recorded_state;
-use crate::{Reference, ReferenceState};
+use crate::id::{Tag, get_tag};
+use crate::{MIN_REFERENCE_WINDOW, Reference, ReferenceState, Settlement, Timestamp};
 
 /// The most lost payments that the log names one by one.
 const MAX_LOGGED_PAYMENTS: usize = 20;
@@ -142,25 +144,37 @@ impl Engine {
         }
     }
 
-    /// Returns the latest loss of each reference that has not been paid again, among this key's and the
-    /// `earlier_losses` of its predecessors.
+    /// Returns those of `tag`, or else all.
+    pub(super) fn list_lost_rows(&mut self, tag: Option<&Tag>) -> Result<Vec<LostRow>> {
+        let mut rows = self.store.list_lost_rows(self.network_number, tag)?;
+        let added = self.iter_additions().flat_map(|it| &it.lost_rows);
+        rows.extend((added.filter(|row| tag.is_none_or(|it| *it == row.tag))).cloned());
+        Ok(rows)
+    }
+
+    /// Returns the latest loss of each use of a reference that has not been paid again, among this key's
+    /// and the `earlier_losses` of its predecessors.
     pub fn list_lost_payments(
         &mut self,
         earlier_losses: Vec<LostPayment>,
     ) -> Result<Vec<LostPayment>> {
-        let mut rows = self.store.list_lost_rows(self.network_number)?;
-        rows.extend(self.iter_additions().flat_map(|it| &it.lost_rows).cloned());
-        // The last row of a reference counts. An attempt that is kept after a loss says less than that.
+        let mut rows = self.list_lost_rows(None)?;
+        // The last row of a use counts. An attempt that is kept after a loss says less than that.
         rows.sort_by_key(|it| (it.payment.id.get_created_ms(), it.payment.height.is_some()));
         let (mut named, mut unnamed) = (BTreeMap::new(), BTreeMap::new());
         let own_losses = rows.into_iter().map(|it| (Some(it.tag), it.payment));
         let mut payments = Vec::new();
         for (tag, payment) in (earlier_losses.into_iter().map(|it| (None, it))).chain(own_losses) {
-            match (payment.get_reference()?, tag) {
-                (Some(reference), _) => _ = named.insert(reference.0, payment),
-                (None, Some(tag)) => _ = unnamed.insert(tag, payment),
-                (None, None) => payments.push(payment),
-            }
+            let uses: &mut Vec<_> = match (payment.get_reference()?, tag) {
+                (Some(reference), _) => named.entry(reference.0).or_default(),
+                (None, Some(tag)) => unnamed.entry(tag).or_default(),
+                (None, None) => {
+                    payments.push(payment);
+                    continue;
+                }
+            };
+            uses.retain(|it| self.is_earlier_use(it, &payment));
+            uses.push(payment);
         }
         // Only the log shows that an attempt, or a payment below every generation, is lost. So a skip
         // leaves it unknown.
@@ -172,29 +186,32 @@ impl Engine {
             .iter()
             .map(|it| it.height)
             .min();
-        named.retain(|_, it| {
-            it.may_be_repaid |= it.height.is_none() && skipped_ids.contains(&it.id);
-            let is_below_generations = it.height.is_some() && it.height < first_withdrawn_height;
-            !(is_below_generations && skipped_ids.contains(&it.id))
-        });
-        for (text, mut payment) in named {
+        for (text, mut uses) in named {
+            uses.retain_mut(|it| {
+                it.may_be_repaid |= it.height.is_none() && skipped_ids.contains(&it.id);
+                let is_below_generations =
+                    it.height.is_some() && it.height < first_withdrawn_height;
+                !(is_below_generations && skipped_ids.contains(&it.id))
+            });
             match find_recorded_state(self, &Reference(text))? {
-                Some(ReferenceState::Paid(it)) if self.is_repayment(it.id, &payment) => {
-                    if !self.has_earlier_request(it.id, &payment)? {
-                        continue;
-                    }
-                    payment.may_be_repaid = true;
+                Some(ReferenceState::Paid(Settlement { id, .. })) => {
+                    // A payment with a random id is not found, and has neither time.
+                    let entry = self.find_payment(&get_tag(&id))?;
+                    let entry = entry.unwrap_or(Entry::new(self.network_number, id, [0; _]));
+                    self.remove_repaid_uses(&mut uses, &entry);
                 }
-                Some(ReferenceState::Refused(_)) => payment.may_be_repaid = true,
+                Some(ReferenceState::Refused(_)) => {
+                    uses.iter_mut().for_each(|it| it.may_be_repaid = true);
+                }
                 _ => {}
             }
-            payments.push(payment);
+            payments.extend(uses);
         }
-        for (tag, payment) in unnamed {
-            let current = self.find_payment(&tag)?;
-            if !current.is_some_and(|it| self.is_repayment(it.id, &payment)) {
-                payments.push(payment);
+        for (tag, mut uses) in unnamed {
+            if let Some(current) = self.find_payment(&tag)? {
+                self.remove_repaid_uses(&mut uses, &current);
             }
+            payments.extend(uses);
         }
         for payment in &mut payments {
             payment.may_be_repaid |=
@@ -209,37 +226,58 @@ impl Engine {
         self.get_last_block_ms(id) >= self.get_first_repayment_ms(lost)
     }
 
-    /// Returns whether the payment with `id` was requested over a window before `lost` was sent. It may
-    /// then repay an earlier use of the reference.
-    fn has_earlier_request(&mut self, id: TransferId, lost: &LostPayment) -> Result<bool> {
-        let id_range = self.account.network.get_id_range(lost.id.get_created_ms());
-        let created = self
-            .find_payment(&crate::id::get_tag(&id))?
-            .and_then(|it| it.created);
-        Ok(
-            (created.zip(self.summary.reference_window_ms)).is_some_and(|(created, window_ms)| {
-                created.0.saturating_add(window_ms) < *id_range.start()
-            }),
-        )
+    /// Returns whether `earlier` was still in the log when its reference was used again for `later`.
+    fn is_earlier_use(&self, earlier: &LostPayment, later: &LostPayment) -> bool {
+        let min_window_ms = MIN_REFERENCE_WINDOW.as_millis() as u64;
+        // A generation that started within the slot of `earlier` may have preceded its block.
+        let withdrawal = self.list_generation_starts().into_iter().find(|it| {
+            it.timestamp_ms > self.get_last_block_ms(earlier.id)
+                && Some(it.height) <= earlier.height
+        });
+        (self.can_forget_payments() || self.summary.has_reused_tags)
+            && earlier.id.get_created_ms() + min_window_ms < later.id.get_created_ms()
+            && withdrawal.is_some_and(|it| later.id.get_created_ms() < it.timestamp_ms)
+    }
+
+    /// Removes the lost `uses` of a reference that its `payment` has replaced, and marks those that it may have.
+    fn remove_repaid_uses(&self, uses: &mut Vec<LostPayment>, payment: &Entry) {
+        let window_ms = self.summary.reference_window_ms.unwrap_or(u64::MAX);
+        let latest_created_ms = self.get_order_times(payment).end() + MAX_CREATION_LEAD_MS;
+        let is_single = uses.len() == 1;
+        uses.retain_mut(|lost| {
+            if !self.is_repayment(payment.id, lost) {
+                return true;
+            }
+            let id_range = self.account.network.get_id_range(lost.id.get_created_ms());
+            let (start_ms, end_ms) = id_range.into_inner();
+            let is_same_use = match payment.created {
+                Some(Timestamp(created_ms)) => (start_ms.saturating_sub(window_ms)
+                    ..=end_ms + MAX_CREATION_LEAD_MS)
+                    .contains(&created_ms),
+                // Another copy may have paid the next use, which is created a window after the lost one.
+                None => {
+                    payment.id == lost.id || latest_created_ms <= start_ms.saturating_add(window_ms)
+                }
+            };
+            lost.may_be_repaid = true;
+            !(is_single && is_same_use)
+        });
     }
 
     /// Returns the earliest block time at which the current log can hold a payment that replaces `lost`.
-    fn get_first_repayment_ms(&self, lost: &LostPayment) -> u64 {
+    pub(super) fn get_first_repayment_ms(&self, lost: &LostPayment) -> u64 {
         let id_range = self.account.network.get_id_range(lost.id.get_created_ms());
         let generations = self.list_generation_starts();
         // A generation that started before the id's slot has not withdrawn it, unless block time was ahead.
         let earlier_count = generations.partition_point(|it| it.timestamp_ms < *id_range.start());
         let later = &generations[earlier_count.min(generations.len().saturating_sub(1))..];
         let start_ms = later.first().map_or(0, |it| it.timestamp_ms);
-        let is_withdrawn = |height| later.iter().any(|it| it.height <= height);
-        match lost.height.is_some_and(is_withdrawn) {
-            true => start_ms,
-            false => start_ms.min(*id_range.start()),
-        }
+        let withdrawal = later.iter().find(|it| Some(it.height) <= lost.height);
+        withdrawal.map_or(start_ms.min(*id_range.start()), |it| it.timestamp_ms)
     }
 
     /// Returns the last block time that can order `id`.
-    fn get_last_block_ms(&self, id: TransferId) -> u64 {
+    pub(super) fn get_last_block_ms(&self, id: TransferId) -> u64 {
         *self.account.network.get_id_range(id.get_created_ms()).end()
     }
 }

@@ -180,13 +180,15 @@ impl Engine {
     /// attempt's reference, if it was signed for that.
     fn match_payment(&mut self, attempt: &Entry) -> Result<bool> {
         let payment = self.find_payment(&attempt.tag)?;
-        let Some(payment) = payment.filter(|it| !self.may_be_forgotten(it, attempt)) else {
+        let Some(mut payment) = payment.filter(|it| !self.may_be_forgotten(it, attempt)) else {
             return Ok(false);
         };
         if payment.reference.is_none()
             && let Some(reference) =
                 (attempt.iter_spellings()).find(|it| is_signed_for(self, &payment, Some(it)))
         {
+            let is_own = payment.id == attempt.id && attempt.reference.as_ref() == Some(&reference);
+            payment.created = attempt.created.filter(|_| is_own);
             name_entry(self, payment, &reference, true);
         }
         Ok(true)

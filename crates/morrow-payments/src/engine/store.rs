@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_types::{Height, Receipt};
 
 use super::{Entry, IndexKey, LostRow, Settlement};
+use crate::id::Tag;
 
 /// One version of the stored state. A read either has that version's answer or fails.
 pub trait Store: Send {
@@ -19,8 +20,8 @@ pub trait Store: Send {
         network_number: u32,
         settlement: Settlement,
     ) -> Result<Option<StoredReceipt>>;
-    /// Returns them in any order.
-    fn list_lost_rows(&mut self, network_number: u32) -> Result<Vec<LostRow>>;
+    /// Returns those of `tag`, or else all, in any order.
+    fn list_lost_rows(&mut self, network_number: u32, tag: Option<&Tag>) -> Result<Vec<LostRow>>;
 }
 
 pub struct StoredReceipt {

@@ -12,12 +12,13 @@ use anyhow::Result;
 
 use super::{Engine, Entry, RowBounds};
 use crate::account::LogGap;
+use crate::id::{Tag, get_tag};
 use crate::{Origin, Refusal, Timestamp, UnknownResult};
 
 /// The shortest reference window of any copy of a key.
 pub const MIN_REFERENCE_WINDOW: Duration = Duration::from_secs(600);
 /// How far the clock of a request's sender may be ahead of block time.
-const MAX_CREATION_LEAD_MS: u64 = 300_000;
+pub(super) const MAX_CREATION_LEAD_MS: u64 = 300_000;
 
 impl Engine {
     pub fn can_forget_payments(&self) -> bool {
@@ -25,14 +26,35 @@ impl Engine {
     }
 
     /// Returns a refusal if the absence of a payment does not show that a request from `origin` is new.
-    pub fn check_window(&self, origin: Origin) -> Option<Refusal> {
+    /// It would be sent under `tag`.
+    pub fn check_window(&mut self, origin: Origin, tag: Option<Tag>) -> Result<Option<Refusal>> {
         let latest_ms = self.get_network(self.network_number).timestamp_ms;
         // A retired key pays nothing, so only what it has really forgotten matters to its successor.
         let start_ms = (self.summary.reference_window_ms)
             .filter(|_| self.find_passed_cutover(Timestamp(0)).is_none())
             .map(|window_ms| self.subtract_log_time(latest_ms, window_ms));
-        let earliest = Timestamp(start_ms.max(self.get_first_known_creation_ms())?);
-        (origin.get_creation_time() < Some(earliest)).then_some(Refusal::OutsideWindow(earliest))
+        let created_ms = origin.get_creation_time().map(|it| it.0);
+        let earliest_ms = start_ms.max(self.get_first_known_creation_ms());
+        let Some(earliest_ms) = earliest_ms.filter(|it| created_ms < Some(*it)) else {
+            return Ok(None);
+        };
+        let is_listed = match created_ms.zip(tag).filter(|_| created_ms >= start_ms) {
+            Some((created_ms, tag)) => self.has_unpaid_loss(&tag, created_ms)?,
+            None => false,
+        };
+        Ok((!is_listed).then_some(Refusal::OutsideWindow(Timestamp(earliest_ms))))
+    }
+
+    /// Returns whether a loss of `tag` proves that no forgotten payment belongs to a request from
+    /// `created_ms`. The sender of the lost transfer had found no payment of the tag. It can only have
+    /// forgotten those whose requests were created a window before it sent.
+    fn has_unpaid_loss(&mut self, tag: &Tag, created_ms: u64) -> Result<bool> {
+        let min_window_ms = MIN_REFERENCE_WINDOW.as_millis() as u64;
+        Ok(self.list_lost_rows(Some(tag))?.iter().any(|row| {
+            get_tag(&row.payment.id) == *tag
+                && self.get_last_block_ms(row.payment.id) < created_ms + min_window_ms
+                && self.get_first_repayment_ms(&row.payment) >= self.summary.forgotten_before_ms
+        }))
     }
 
     /// Returns a refusal if `entry`, which has the reference of a request from `origin`, may belong to
@@ -50,11 +72,16 @@ impl Engine {
         // A request is sent until its window ends, and ordered until that slot ends.
         let slot_ms = self.account.schedule.get_length_ms();
         let is_outside_window = self.summary.reference_window_ms.is_some_and(|window_ms| {
-            // A payment can be much later than its request, as after an outage or a generation.
+            // A payment can be much later than its request, so its own time shows only that a request
+            // from after it is another one.
+            let max_delay_ms = entry.created.map_or(MAX_CREATION_LEAD_MS, |_| window_ms);
             (entry.created).is_some_and(|it| it.0.abs_diff(created_ms) > window_ms)
                 || is_created_before(window_ms.saturating_add(slot_ms))
                 // The rule for files has a stricter test.
-                || (end_ms.saturating_add(window_ms) < created_ms && origin.get_file_time().is_none())
+                || (end_ms.saturating_add(max_delay_ms) < created_ms
+                    && origin.get_file_time().is_none())
+                || (entry.created != Some(Timestamp(created_ms))
+                    && self.may_repay_other_use(end_ms, created_ms, window_ms))
         });
         let may_follow_forgotten_payment = Some(created_ms) < self.get_first_known_creation_ms()
             && is_created_before(MIN_REFERENCE_WINDOW.as_millis() as u64);
@@ -63,6 +90,18 @@ impl Engine {
             || self
                 .has_other_payment_since(entry, created_ms.saturating_sub(MAX_CREATION_LEAD_MS))?;
         Ok(is_reused.then_some(Refusal::ReusedReference(Timestamp(start_ms))))
+    }
+
+    /// Returns whether a generation may have withdrawn one use of a reference when the next had been
+    /// created, so that a payment at `paid_ms` can belong to either. A request from `created_ms` can be
+    /// one of them unless it is clearly newer than the generation.
+    fn may_repay_other_use(&self, paid_ms: u64, created_ms: u64, window_ms: u64) -> bool {
+        let min_window_ms = MIN_REFERENCE_WINDOW.as_millis() as u64;
+        (self.account.get_log_gaps().iter()).any(|LogGap { times_ms, .. }| {
+            paid_ms >= times_ms.end
+                && created_ms < times_ms.end + min_window_ms
+                && times_ms.start.saturating_add(window_ms) < paid_ms + MAX_CREATION_LEAD_MS
+        })
     }
 
     /// It applies also without a window, because another copy may have one.

@@ -94,8 +94,10 @@ impl Store for Arc<Mutex<Version>> {
         }))
     }
 
-    fn list_lost_rows(&mut self, _: u32) -> Result<Vec<LostRow>> {
-        Ok(self.lock().lost_rows.clone())
+    fn list_lost_rows(&mut self, _: u32, tag: Option<&Tag>) -> Result<Vec<LostRow>> {
+        let mut rows = self.lock().lost_rows.clone();
+        rows.retain(|row| tag.is_none_or(|it| *it == row.tag));
+        Ok(rows)
     }
 }
 

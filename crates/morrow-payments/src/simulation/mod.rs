@@ -46,6 +46,13 @@ enum Weakening {
     EarlyGeneration,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Workload {
+    Mixed,
+    /// Every run has reference windows, most requests reuse a reference, and rollbacks exceed a window.
+    ReusedReferences,
+}
+
 struct File {
     version: Version,
     processes: [Option<Process>; PROCESSES_PER_FILE],
@@ -60,6 +67,7 @@ struct File {
 struct Simulation {
     random: StdRng,
     weakening: Option<Weakening>,
+    workload: Workload,
     has_spellings: bool,
     /// Whether requests have creation times, and each file can get a reference window.
     has_window: bool,
@@ -70,8 +78,6 @@ struct Simulation {
     /// The memo of each one is its index. With a window, several can have one reference.
     orders: Vec<Order>,
     rejected_memos: BTreeSet<Vec<u8>>,
-    /// The references whose uses a generation has brought within one window of each other.
-    ambiguous_references: BTreeSet<String>,
 }
 
 impl File {
@@ -94,9 +100,14 @@ impl File {
 
 impl Simulation {
     /// Returns the number of payments.
-    fn run(genesis: &Genesis, seed: u64, weakening: Option<Weakening>) -> Result<usize> {
+    fn run(
+        genesis: &Genesis,
+        seed: u64,
+        workload: Workload,
+        weakening: Option<Weakening>,
+    ) -> Result<usize> {
         let (mut random, key) = (StdRng::seed_from_u64(seed), SigningKey::from_seed([7; 32]));
-        let has_window = random.random_bool(0.3);
+        let has_window = random.random_bool(0.3) || workload == Workload::ReusedReferences;
         let version = Version::new(Summary {
             reference_window_ms: (has_window && random.random()).then_some(WINDOW_MS),
             ..Summary::new(key.public_key())
@@ -114,11 +125,11 @@ impl Simulation {
             validators: Validators::new(genesis),
             orders: Vec::new(),
             rejected_memos: BTreeSet::new(),
-            ambiguous_references: BTreeSet::new(),
             has_spellings: random.random(),
             has_window,
             random,
             weakening,
+            workload,
             key,
         };
         simulation.validators.enforces_deadlines = weakening != Some(Weakening::UnenforcedDeadline);
@@ -293,17 +304,12 @@ impl Simulation {
     fn start_generation(&mut self) -> Result<()> {
         let is_early = !self.has_spellings || self.weakening == Some(Weakening::EarlyGeneration);
         let delay_ms = if is_early { 1 } else { 400_000 };
-        let lost = (self.validators).start_generation(self.random.random_range(0..10), delay_ms);
-        for receipt in &lost {
-            let reference = self
-                .get_order(&receipt.transfer)
-                .reference
-                .as_str()
-                .to_owned();
-            if self.iter_uses(&reference).count() > 1 {
-                self.ambiguous_references.insert(reference);
-            }
-        }
+        let max_lost_count = match self.workload {
+            Workload::Mixed => 10,
+            Workload::ReusedReferences => 40,
+        };
+        let lost_count = self.random.random_range(0..max_lost_count);
+        let lost = self.validators.start_generation(lost_count, delay_ms);
         for mut file in std::mem::take(&mut self.files) {
             let is_stored = |it: &Settlement| {
                 let mut rows = file.version.rows.iter();
@@ -350,12 +356,16 @@ impl Simulation {
     fn choose_order(&mut self) -> Order {
         let count = self.orders.len();
         if count == 0 || self.random.random_bool(0.2) {
+            let reuse_probability = match self.workload {
+                Workload::Mixed => 0.3,
+                Workload::ReusedReferences => 0.9,
+            };
             let old_receipt = (self.validators.iter_receipts())
                 .filter(|it| {
                     it.certified.header.timestamp_ms + WINDOW_MS < self.validators.clock_ms
                 })
                 .choose(&mut self.random)
-                .filter(|_| self.has_window && self.random.random_bool(0.3));
+                .filter(|_| self.has_window && self.random.random_bool(reuse_probability));
             let reused = (old_receipt.map(|it| self.get_order(&it.transfer).reference.as_str()))
                 .filter(|it| self.iter_uses(it).count() == 1);
             let text = match reused.map(str::to_owned) {
@@ -463,9 +473,7 @@ impl Simulation {
         );
         let is_reused = self.iter_uses(reference).count() > 1;
         // Without a window, all uses of a reference are one payment.
-        if self.ambiguous_references.contains(reference)
-            || (is_reused && engine.summary.reference_window_ms.is_none())
-        {
+        if is_reused && engine.summary.reference_window_ms.is_none() {
             return Ok(());
         }
         let is_right = match find_state(engine, &order.reference, order.origin)? {
@@ -476,7 +484,7 @@ impl Simulation {
             Some(ReferenceState::Refused(_)) => engine.can_forget_payments(),
             None => true,
         };
-        ensure!(is_right, "an answer is wrong");
+        ensure!(is_right, "a lookup is wrong");
         Ok(())
     }
 
@@ -571,15 +579,27 @@ fn create_genesis() -> Genesis {
 
 #[test]
 fn no_schedule_pays_a_reference_twice_or_gives_a_wrong_answer() {
+    run_seeds(Workload::Mixed, 10);
+}
+
+#[test]
+fn no_schedule_confuses_the_uses_of_a_reference() {
+    run_seeds(Workload::ReusedReferences, 5);
+}
+
+fn run_seeds(workload: Workload, min_mean_paid_count: u64) {
     let seed_count =
         std::env::var("MORROW_SEED_COUNT").map_or(SEED_COUNT, |it| it.parse().unwrap());
     let genesis = create_genesis();
     let run = |seed| {
-        Simulation::run(&genesis, seed, None)
+        Simulation::run(&genesis, seed, workload, None)
             .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
     };
     let paid_count: usize = (0..seed_count).map(run).sum();
-    assert!(paid_count as u64 > 10 * seed_count, "{paid_count}");
+    assert!(
+        paid_count as u64 > min_mean_paid_count * seed_count,
+        "{paid_count}"
+    );
 }
 
 #[test]
@@ -597,8 +617,9 @@ fn each_weakening_is_caught() {
         (Weakening::UnenforcedDeadline, "rejected"),
         (Weakening::EarlyGeneration, "paid twice"),
     ] {
-        let mut errors = (0..SEED_COUNT)
-            .filter_map(|seed| Simulation::run(&genesis, seed, Some(weakening)).err());
+        let mut errors = (0..SEED_COUNT).filter_map(|seed| {
+            Simulation::run(&genesis, seed, Workload::Mixed, Some(weakening)).err()
+        });
         assert!(
             errors.any(|it| it.to_string().contains(expected)),
             "{weakening:?}"

@@ -107,6 +107,17 @@ impl Scenario {
         assert!(matches!(self.send_order(order), Decision::Refused { .. }));
     }
 
+    #[track_caller]
+    fn assert_window_conflict(&mut self, order: &Order) {
+        assert!(matches!(
+            self.send_order(order),
+            Decision::Refused {
+                refusal: Refusal::OutsideWindow(_),
+                ..
+            }
+        ));
+    }
+
     /// Returns the references, each with whether it may be repaid.
     fn list_losses(&mut self) -> Vec<(String, bool)> {
         let losses = self.run_job(|it| it.list_lost_payments(Vec::new()).unwrap());
@@ -329,7 +340,7 @@ fn retired_key_refuses_only_the_requests_that_it_may_have_forgotten() {
         let later = scenario.create_request("later");
         scenario.advance_time(600 * MINUTE_MS);
         let is_refused = [old.origin, Origin::Program, later.origin]
-            .map(|origin| scenario.run_job(|it| it.check_window(origin).is_some()));
+            .map(|origin| scenario.run_job(|it| it.check_window(origin, None).unwrap().is_some()));
         assert_eq!(is_refused, [has_payment, has_payment, false]);
     }
 }
@@ -365,19 +376,67 @@ fn known_issue_later_request_can_be_another_spelling_of_a_paid_reference() {
     }
 }
 
-#[test]
-fn late_repayment_does_not_answer_the_next_use_of_its_reference() {
-    let mut scenario = Scenario::new(Some(WINDOW_MS));
-    let requests = [(); 2].map(|()| {
+/// Pays two uses of one reference, in four blocks.
+fn pay_two_uses(scenario: &mut Scenario) -> [Order; 2] {
+    [(); 2].map(|()| {
         scenario.advance_time(30 * MINUTE_MS);
         let request = scenario.create_request("rent");
         scenario.pay_order(&request);
         request
-    });
+    })
+}
+
+#[test]
+fn late_repayment_does_not_answer_the_next_use_of_its_reference() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let requests = pay_two_uses(&mut scenario);
+    let copy = scenario.version.clone();
     scenario.validators.start_generation(4, 10 * MINUTE_MS);
     scenario.pay_order(&requests[0]);
-    scenario.assert_reuse_conflict(&requests[1]);
-    assert_eq!(scenario.list_losses(), [("rent".to_owned(), true)]);
+    for version in [scenario.version.clone(), copy] {
+        scenario.version = version;
+        assert_eq!(scenario.list_losses(), [("rent".to_owned(), true)]);
+        scenario.assert_reuse_conflict(&requests[1]);
+    }
+}
+
+#[test]
+fn each_lost_use_of_a_reference_is_listed() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    pay_two_uses(&mut scenario);
+    // This copy has forgotten neither use.
+    scenario.version = Version::new(Summary::new(scenario.key.public_key()));
+    scenario.run_job(|_| ());
+    scenario.validators.start_generation(4, 10 * MINUTE_MS);
+    let losses = scenario.run_job(|it| it.list_lost_payments(Vec::new()).unwrap());
+    assert!(losses.iter().map(|it| it.sequence).eq([Some(1), Some(2)]));
+}
+
+#[test]
+fn late_payment_from_the_log_answers_no_request_that_was_created_after_it() {
+    let window_ms = 24 * 60 * MINUTE_MS;
+    let mut scenario = Scenario::new(Some(window_ms));
+    let unused_version = scenario.version.clone();
+    let first = scenario.create_request("rent");
+    scenario.advance_time(60 * MINUTE_MS);
+    let settlement = scenario.pay_order(&first);
+    scenario.advance_time(window_ms - 30 * MINUTE_MS);
+    scenario.version = unused_version;
+    scenario.assert_reuse_conflict(&scenario.create_request("rent"));
+    assert_eq!(scenario.get_settlement(&first), settlement);
+}
+
+#[test]
+fn repayment_from_the_log_answers_its_request_after_an_outage_below_the_window() {
+    let mut scenario = Scenario::new(Some(24 * 60 * MINUTE_MS));
+    let request = scenario.create_request("rent");
+    scenario.pay_order(&request);
+    let copy = scenario.version.clone();
+    scenario.validators.start_generation(1, 120 * MINUTE_MS);
+    let settlement = scenario.pay_order(&request);
+    scenario.version = copy;
+    assert_eq!(scenario.list_losses(), []);
+    assert_eq!(scenario.get_settlement(&request), settlement);
 }
 
 #[test]
@@ -400,6 +459,20 @@ fn known_issue_late_payment_from_the_log_does_not_answer_the_next_use_of_its_ref
 }
 
 #[test]
+fn receipt_of_a_forgotten_use_does_not_remove_the_attempt_of_the_next() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    scenario.pay_order(&scenario.create_request("rent"));
+    let receipt = scenario.validators.iter_receipts().next().unwrap().clone();
+    scenario.advance_time(30 * MINUTE_MS);
+    scenario.send_order(&scenario.create_request("rent"));
+    let attempts = scenario.run_job(|engine| {
+        engine.settle_transfer(&receipt, false).unwrap();
+        engine.list_attempts().unwrap()
+    });
+    assert_eq!(attempts.len(), 1);
+}
+
+#[test]
 fn expired_attempt_of_an_imported_log_names_its_payment() {
     let (mut scenario, order) = (Scenario::new(None), create_order("a"));
     let unused_version = scenario.version.clone();
@@ -417,20 +490,32 @@ fn expired_attempt_of_an_imported_log_names_its_payment() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_listed_loss_from_just_after_the_last_kept_block_can_be_repeated() {
+fn listed_loss_from_just_after_the_last_kept_block_can_be_repeated() {
     let mut scenario = Scenario::new(Some(WINDOW_MS));
     scenario.pay_order(&scenario.create_request("kept"));
     scenario.advance_time(6 * MINUTE_MS);
-    let lost = scenario.create_request("lost");
+    let [lost, unlisted] = ["lost", "unlisted"].map(|it| scenario.create_request(it));
     scenario.pay_order(&lost);
     scenario.advance_time(15 * MINUTE_MS);
     scenario.validators.start_generation(2, 10 * MINUTE_MS);
     assert_eq!(scenario.list_losses().len(), 1);
-    assert!(
-        matches!(scenario.send_order(&lost), Decision::Send(_)),
-        "known issue: the window refuses it"
-    );
+    let state = scenario.run_job(|it| find_state(it, &lost.reference, lost.origin).unwrap());
+    assert_eq!(state, Some(ReferenceState::Absent));
+    scenario.pay_order(&lost);
+    scenario.assert_window_conflict(&unlisted);
+    scenario.advance_time(30 * MINUTE_MS);
+    scenario.assert_window_conflict(&lost);
+}
+
+#[test]
+fn loss_of_a_later_use_does_not_let_a_forgotten_request_pay_again() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let kept = scenario.create_request("rent");
+    scenario.pay_order(&kept);
+    scenario.advance_time(25 * MINUTE_MS);
+    scenario.pay_order(&scenario.create_request("rent"));
+    scenario.validators.start_generation(2, 10 * MINUTE_MS);
+    scenario.assert_window_conflict(&kept);
 }
 
 #[test]

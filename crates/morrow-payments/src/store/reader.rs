@@ -18,6 +18,7 @@ use crate::Settlement;
 use crate::engine::errors::Damaged;
 use crate::engine::summary::Summary;
 use crate::engine::{AttemptUpdate, Entry, IndexKey, LostRow, RowBounds, Store, StoredReceipt};
+use crate::id::Tag;
 
 const MAX_CACHED_ROW_PAGES: usize = 256;
 
@@ -193,7 +194,7 @@ impl Store for StoreReader {
         }
     }
 
-    fn list_lost_rows(&mut self, network_number: u32) -> Result<Vec<LostRow>> {
-        receipts::list_lost_rows(&self.lock_connection(), network_number)
+    fn list_lost_rows(&mut self, network_number: u32, tag: Option<&Tag>) -> Result<Vec<LostRow>> {
+        receipts::list_lost_rows(&self.lock_connection(), network_number, tag)
     }
 }

@@ -10,6 +10,7 @@ use rusqlite::{Connection, OptionalExtension};
 use super::page::{add_checksum, strip_checksum};
 use super::receipt_group::{decode_group, decode_positions, encode_group};
 use crate::engine::{Commit, LostRow, StoredReceipt};
+use crate::id::Tag;
 use crate::{LostPayment, Settlement};
 
 /// A read hashes a whole group, and each group has a header and about one path of its own.
@@ -133,12 +134,19 @@ pub fn withdraw_receipts(connection: &Connection, commit: &Commit) -> Result<()>
     Ok(())
 }
 
-pub fn list_lost_rows(connection: &Connection, network_number: u32) -> Result<Vec<LostRow>> {
-    let mut query = connection.prepare(
-        "SELECT tag, reference, id, height, sequence, account FROM lost_payments WHERE network = ?1
-         UNION ALL SELECT tag, reference, id, NULL, NULL, account FROM lost_attempts WHERE network = ?1",
+pub fn list_lost_rows(
+    connection: &Connection,
+    network_number: u32,
+    tag: Option<&Tag>,
+) -> Result<Vec<LostRow>> {
+    let mut query = connection.prepare_cached(
+        "SELECT tag, reference, id, height, sequence, account FROM lost_payments
+         WHERE network = ?1 AND tag BETWEEN ?2 AND ?3
+         UNION ALL SELECT tag, reference, id, NULL, NULL, account FROM lost_attempts
+         WHERE network = ?1 AND tag BETWEEN ?2 AND ?3",
     )?;
-    let rows = query.query_and_then([network_number], |row| {
+    let [first_tag, last_tag] = tag.map_or([[0; _], [u8::MAX; _]], |it| [*it; 2]);
+    let rows = query.query_and_then((network_number, first_tag, last_tag), |row| {
         let (tag, reference, id, height, sequence, account) = row.try_into()?;
         let payment = LostPayment {
             account,

@@ -33,7 +33,7 @@ CREATE TABLE IF NOT EXISTS receipts (
     UNIQUE (network, sequence)
 ) STRICT;
 
--- For reports only: the payments whose blocks a generation has withdrawn.
+-- The payments whose blocks a generation has withdrawn.
 CREATE TABLE IF NOT EXISTS lost_payments (
     network INTEGER NOT NULL,
     tag BLOB NOT NULL,
@@ -45,8 +45,9 @@ CREATE TABLE IF NOT EXISTS lost_payments (
     -- The withdrawn row of `receipts`, if any.
     receipt BLOB
 ) STRICT;
+CREATE INDEX IF NOT EXISTS lost_payment_tags ON lost_payments (network, tag);
 
--- For reports only: the attempts that had no stored result when a generation withdrew blocks.
+-- The attempts that had no stored result when a generation withdrew blocks.
 CREATE TABLE IF NOT EXISTS lost_attempts (
     network INTEGER NOT NULL,
     tag BLOB NOT NULL,
@@ -54,3 +55,4 @@ CREATE TABLE IF NOT EXISTS lost_attempts (
     id BLOB NOT NULL,
     account TEXT
 ) STRICT;
+CREATE INDEX IF NOT EXISTS lost_attempt_tags ON lost_attempts (network, tag);
