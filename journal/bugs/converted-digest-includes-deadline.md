@@ -4,10 +4,10 @@ A model that tested upgrades found it. A gateway of 0.4.1 had read a payment tha
 
 **Cause.** Release 0.4.1 hashed the whole memo, and later ones omit the deadline. The conversion copied the old digest.
 
-**Fix.** If the digest of a converted row differs, it is computed again from the stored receipt or transfer.
+**Fix.** If the digest of a converted row differs, it is compared with the old digest of the request, and computed again from any stored receipt or transfer.
 
 **Options.** Doing that in the conversion would read every receipt, and miss the files that release 0.5.0 has converted.
 
-**Open.** A file that has stored neither still reports the conflict, which does say that the reference is paid. A gateway stores receipts by default.
+**Open.** A file that has stored neither still reports a conflict for a repeat with another deadline, because the old digest hides the first one. That conflict says that the reference is paid, and has the receipt while a validator retains it.
 
-**Test.** `converted_digest_that_includes_a_deadline_is_no_conflict`. The expected failure `known_issue_converted_digest_without_a_stored_receipt_is_no_conflict` shows what stays open.
+**Test.** `converted_digest_that_includes_a_deadline_is_no_conflict` and `converted_digest_without_a_stored_receipt_is_no_conflict`. The expected failure `known_issue_converted_digest_is_no_conflict_for_another_deadline` shows what stays open.

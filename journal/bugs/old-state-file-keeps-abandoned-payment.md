@@ -10,6 +10,8 @@ A model that tested upgrades found it. A recovery of 0.4.1 had abandoned the blo
 
 **Cost.** One read of all rows at such a generation. If the log is pruned, an old row whose slot overlaps a bound is unknown until an archive supplies its block.
 
-**Open.** If release 0.3.0 or later has already read the log again, an undecided row stays paid, because the file does not record which rows that read has confirmed. That needs a recovery within the lifetime of the payment's id.
+**After a read of the log.** If release 0.3.0 or later had read the log again, an undecided row stayed paid, because the file does not record which rows that read has confirmed.
+A named row whose slot spans the recovery that starts its segment now becomes an attempt that needs a proof. A repeat gets that from the validators, and `reconcile` from an archive or a receipt.
+Reading the log again instead would stop the whole key once those blocks are pruned. The cost is that a kept payment of that slot without a stored receipt is unknown until then.
 
-**Test.** `row_without_an_anchor_is_lost_only_once_the_log_lacks_it`. The expected failure `known_issue_abandoned_row_without_an_anchor_is_withdrawn_after_a_read_of_the_log` shows what stays open.
+**Test.** `row_without_an_anchor_is_lost_only_once_the_log_lacks_it` and `abandoned_row_without_an_anchor_is_withdrawn_after_a_read_of_the_log`.

@@ -297,7 +297,10 @@ fn decide_repeat(
 
 fn check_contents(engine: &mut Engine, entry: &Entry, order: &Order) -> Result<Option<Refusal>> {
     let digest = order.payment.compute_digest(&entry.id);
-    if entry.digest == digest || recompute_converted_digest(engine, entry)? == Some(digest) {
+    if entry.digest == digest
+        || entry.digest == order.payment.compute_legacy_digest(&entry.id)
+        || recompute_converted_digest(engine, entry)? == Some(digest)
+    {
         return Ok(None);
     }
     let fields = entry

@@ -135,18 +135,27 @@ impl Payment {
 
     /// Hashes `prefix` and then every field.
     pub(crate) fn hash_contents(&self, prefix: &[u8]) -> Digest {
+        self.hash_with_memo(prefix, &self.strip_deadline())
+    }
+
+    fn hash_with_memo(&self, prefix: &[u8], memo: &[u8]) -> Digest {
         hash_parts(&[
             prefix,
             &self.receiver.0,
             &self.amount.to_le_bytes(),
             self.currency.as_bytes(),
-            &self.strip_deadline(),
+            memo,
         ])
     }
 
     /// Returns the digest that binds `id` to these exact contents.
     pub(crate) fn compute_digest(&self, id: &TransferId) -> [u8; 16] {
         truncate_digest(self.hash_contents(id.as_bytes()))
+    }
+
+    /// Like [`Self::compute_digest`], but with the deadline, as in formats up to 5.
+    pub(crate) fn compute_legacy_digest(&self, id: &TransferId) -> [u8; 16] {
+        truncate_digest(self.hash_with_memo(id.as_bytes(), &self.memo))
     }
 
     pub(crate) fn compute_field_digests(&self) -> FieldDigests {

@@ -1,6 +1,7 @@
 //! Withdraws the payments that a recovery before release 0.5.0 has abandoned. A generation's
 //! `kept_segments` exclude their blocks, but do not show where the branches part.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
@@ -36,6 +37,21 @@ fn classify_block(
     }
 }
 
+/// Returns whether the block at `height`, whose timestamp is in `times_ms`, may be on either side of the
+/// recovery that starts its segment.
+fn spans_recovery(
+    segments: &[KeptSegment],
+    height: Height,
+    times_ms: &RangeInclusive<u64>,
+) -> bool {
+    (segments.windows(2)).any(|pair| {
+        let KeptSegment { first, last } = pair[1];
+        (pair[0].last.height.plus(1)..=last.height).contains(&height)
+            && *times_ms.start() < first.timestamp_ms
+            && *times_ms.end() >= first.timestamp_ms
+    })
+}
+
 impl Engine {
     /// Each withdrawn payment stays an attempt until the log decides it, because it may be kept, or
     /// have been ordered again.
@@ -48,12 +64,16 @@ impl Engine {
             .filter(|&(height, ms)| classify_block(segments, height, ms..=ms) != BlockState::Kept)
             .map(|(height, _)| height)
             .min();
-        let mut rows = Vec::new();
+        let (mut rows, mut recovery_row_ids) = (Vec::new(), BTreeSet::new());
         for row_id in self.summary.first_row_id..self.summary.next_row_id {
             let row = self.read_row(row_id)?;
             if let Some(row) = row.filter(|it| it.network_number == self.network_number) {
                 let anchor = (cursor.iter_anchor_blocks()).find(|it| it.0 == row.get_height());
                 let times_ms = self.read_block_times(&row, anchor.map(|it| it.1))?;
+                if row.reference.is_some() && spans_recovery(segments, row.get_height(), &times_ms)
+                {
+                    recovery_row_ids.insert(row_id);
+                }
                 let state = classify_block(segments, row.get_height(), times_ms);
                 rows.push((row_id, row.get_height(), state));
             }
@@ -71,6 +91,16 @@ impl Engine {
         }
         // Formats 1 to 3 have rows that no anchor ties to the log, and their cursor starts at height 1.
         let next_height = self.get_cursor().next_height;
+        let read_rows = (rows.iter()).filter(|(row_id, height, _)| {
+            *height < next_height && recovery_row_ids.contains(row_id)
+        });
+        // The file does not record which of these rows its read has confirmed, so only a receipt can.
+        for entry in self.withdraw_rows(read_rows.map(|it| it.0), Height(0))? {
+            self.insert_entry(Entry {
+                needs_proof: true,
+                ..entry.into_attempt()
+            });
+        }
         let unproven_rows = rows.into_iter().filter(|&(_, height, state)| match state {
             BlockState::Kept => false,
             BlockState::Abandoned => true,

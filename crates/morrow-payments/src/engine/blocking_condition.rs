@@ -62,6 +62,16 @@ impl Engine {
             .map(|id| BlockingCondition::from_unknown_id(&self.account, id)))
     }
 
+    /// Makes each unknown id of a token stop its payments, except those that the user has confirmed so far.
+    pub fn restore_token_guard(&mut self) {
+        if self.account.is_external() && !self.summary.may_lack_random_ids {
+            self.summary.may_lack_random_ids = true;
+            for network in &mut self.summary.networks {
+                network.unknown_id = None;
+            }
+        }
+    }
+
     /// Gives an unused file the account's network.
     pub fn adopt_network(&mut self) {
         self.summary

@@ -125,9 +125,7 @@ impl Engine {
         self.attempts.load_update(attempts);
         self.settled_transfers.clear();
         self.network_number = self.add_network(self.account.network.id);
-        if self.summary.tag_key_fingerprint.is_none() && self.account.is_external() {
-            self.summary.may_lack_random_ids = true;
-        }
+        self.restore_token_guard();
         let fingerprint = self.account.tag_key.compute_fingerprint();
         ensure!(
             *self.summary.tag_key_fingerprint.get_or_insert(fingerprint) == fingerprint,

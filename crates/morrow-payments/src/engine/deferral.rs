@@ -113,6 +113,21 @@ impl Engine {
         Ok(())
     }
 
+    /// Stores the attempts of an ended service that has no mark here, as beside a restored or rebuilt file.
+    /// That service may have numbered the networks differently, or have had another key.
+    pub fn import_unmarked_attempts(&mut self, attempts: Vec<Entry>) -> Result<()> {
+        let network_number = self.summary.current_network.unwrap_or(self.network_number);
+        for attempt in attempts {
+            if self.account.schedule.is_derived(&attempt.id) {
+                self.store_attempt(Entry {
+                    network_number,
+                    ..attempt
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the block time from which the state has every attempt or payment that was sent before the
     /// latest import of all attempt logs. No block was later than `latest_ms` at that import.
     pub fn get_unstored_attempts_end_ms(&self, latest_ms: u64) -> u64 {

@@ -83,13 +83,20 @@ impl<'a> PaymentRun<'a> {
     }
 
     async fn send_open_orders(&mut self, mut started_at: Instant) -> Result<()> {
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let mut attempt_count = 0;
+        while attempt_count < MAX_ATTEMPT_COUNT {
             if !self.wait_for_slot(started_at).await? {
                 return Ok(());
             }
             self.check_deadline_support().await?;
             self.decide_orders(Pass::Send).await?;
-            started_at += self.send_attempts(started_at + OUTCOME_GRACE).await?;
+            let open_count = self.list_open_indexes().len();
+            let signing_time = self.send_attempts(started_at + OUTCOME_GRACE).await?;
+            started_at += signing_time;
+            // An external signer can need many slots, and leaves the remaining orders of each unsent.
+            if signing_time.is_zero() || self.list_open_indexes().len() == open_count {
+                attempt_count += 1;
+            }
         }
         self.decide_orders(Pass::Offline).await?;
         self.finish_open_orders(UnknownResult::TooManyAttempts(MAX_ATTEMPT_COUNT));

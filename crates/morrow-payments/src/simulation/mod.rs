@@ -222,7 +222,8 @@ impl Simulation {
         let process = file.processes[index].insert(Process::start(account, &file.version));
         let service_id = process.service_id;
         process.run_transaction(&mut file.version, |engine| {
-            for (id, first_segment) in engine.list_other_services() {
+            let marks = engine.list_other_services();
+            for &(id, first_segment) in &marks {
                 let log = file.attempt_logs.get(&id);
                 let attempts = log.map(|it| it.read_attempts(first_segment));
                 engine.import_attempts(
@@ -231,7 +232,14 @@ impl Simulation {
                     running_ids.contains(&id),
                 )?;
             }
-            file.attempt_logs.retain(|id, _| running_ids.contains(id));
+            for (id, log) in file
+                .attempt_logs
+                .extract_if(.., |id, _| !running_ids.contains(id))
+            {
+                if !marks.iter().any(|it| it.0 == id) {
+                    engine.import_unmarked_attempts(log.read_attempts(0).attempts)?;
+                }
+            }
             if index > 0 {
                 file.attempt_logs.insert(service_id, AttemptLog::new());
                 engine.set_service_id(service_id);

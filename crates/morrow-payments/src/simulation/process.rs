@@ -1,12 +1,16 @@
 //! An engine, driven as the threads of a state file drive it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
 use super::disk::Version;
 use crate::account::Account;
 use crate::engine::{Commit, Engine};
+
+/// Attempt logs are imported in the order of these ids, so random ones would make a seed irreproducible.
+static NEXT_SERVICE_ID: AtomicU64 = AtomicU64::new(0);
 
 pub struct Process {
     engine: Engine,
@@ -29,7 +33,7 @@ impl Process {
             engine: engine.unwrap(),
             loaded,
             commit: None,
-            service_id: rand::random(),
+            service_id: NEXT_SERVICE_ID.fetch_add(1, Ordering::Relaxed),
         }
     }
 

@@ -3,6 +3,7 @@
 //!
 //! A log consists of *segments* with consecutive numbers, at `STATE_FILE-attempts-SERVICE_ID-NUMBER`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -42,14 +43,33 @@ impl AttemptLogs {
         (engine.list_other_services().iter()).any(|(id, _)| !self.claim.has_user(*id))
     }
 
+    pub fn has_running_service(&self, engine: &Engine) -> bool {
+        (engine.list_other_services().iter()).any(|(id, _)| self.claim.has_user(*id))
+    }
+
     /// Stores the attempts of every other service. The caller must have the write lock, which keeps a
     /// running service from deleting a marked segment.
     pub fn import_attempts(&self, engine: &mut Engine) -> Result<()> {
-        for (id, first_segment) in engine.list_other_services() {
-            // In this order, a service that counts as ended has appended nothing since the read.
-            let is_running = self.claim.has_user(id);
-            let log = self.read_log(engine.account.sender, id, first_segment, is_running)?;
-            engine.import_attempts(id, log, is_running)?;
+        let marks = BTreeMap::from_iter(engine.list_other_services());
+        // In this order, a service that counts as ended has appended nothing since the read.
+        let running_ids = BTreeSet::from_iter(marks.keys().filter(|it| self.claim.has_user(**it)));
+        let (sender, mut segments) = (engine.account.sender, self.list_segments()?);
+        for (id, first_segment) in &marks {
+            let numbers = segments.remove(id).unwrap_or_default();
+            let (numbers, is_running) = (numbers.range(first_segment..), running_ids.contains(id));
+            let mut log = self.read_log(sender, *id, numbers.clone().copied(), is_running)?;
+            log.is_complete &= numbers.clone().next().is_some()
+                && numbers
+                    .zip(*first_segment..)
+                    .all(|(actual, expected)| *actual == expected);
+            engine.import_attempts(*id, log, is_running)?;
+        }
+        // A backup from before a service's start lacks its mark.
+        for (id, numbers) in segments {
+            if !self.claim.has_user(id) {
+                let log = self.read_log(sender, id, numbers.into_iter(), false)?;
+                engine.import_unmarked_attempts(log.attempts)?;
+            }
         }
         Ok(())
     }
@@ -57,24 +77,29 @@ impl AttemptLogs {
     /// Returns the paths of the segments of the services that have ended. They can be deleted once a later
     /// call of [`Self::import_attempts`] is committed.
     pub fn list_ended_segments(&self) -> Result<Vec<PathBuf>> {
-        let segments = self.list_segments()?.into_iter();
-        let ended = segments.filter(|(id, _)| !self.claim.has_user(*id));
-        Ok(ended.map(|(_, path)| path).collect())
+        let mut paths = Vec::new();
+        for (id, numbers) in self.list_segments()? {
+            if !self.claim.has_user(id) {
+                paths.extend(numbers.into_iter().map(|it| self.get_segment_path(id, it)));
+            }
+        }
+        Ok(paths)
     }
 
-    /// Returns the service id and the path of each segment.
-    fn list_segments(&self) -> Result<Vec<(u64, PathBuf)>> {
-        let parse_id = |path: &Path| {
+    /// Returns the numbers of the segments, by service id.
+    fn list_segments(&self) -> Result<BTreeMap<u64, BTreeSet<u64>>> {
+        let parse_path = |path: &Path| {
             let prefix = self.prefix.as_os_str().as_encoded_bytes();
             let suffix = path.as_os_str().as_encoded_bytes().strip_prefix(prefix)?;
             let (id, number) = str::from_utf8(suffix).ok()?.split_once('-')?;
-            let id = u64::from_str_radix(id, 16).ok()?;
-            (self.get_segment_path(id, number.parse().ok()?) == path).then_some(id)
+            let (id, number) = (u64::from_str_radix(id, 16).ok()?, number.parse().ok()?);
+            (self.get_segment_path(id, number) == path).then_some((id, number))
         };
-        let mut segments = Vec::new();
+        let mut segments = BTreeMap::<_, BTreeSet<_>>::new();
         for entry in fs::read_dir(self.prefix.with_file_name(""))? {
-            let path = entry?.path();
-            segments.extend(parse_id(&path).map(|id| (id, path)));
+            if let Some((id, number)) = parse_path(&entry?.path()) {
+                segments.entry(id).or_default().insert(number);
+            }
         }
         Ok(segments)
     }
@@ -83,14 +108,17 @@ impl AttemptLogs {
         &self,
         sender: PublicKey,
         service_id: u64,
-        first_segment: u64,
+        numbers: impl Iterator<Item = u64>,
         is_running: bool,
     ) -> Result<LoggedAttempts> {
-        let (mut attempts, mut is_intact, mut number) = (Vec::new(), true, first_segment);
-        loop {
+        let (mut attempts, mut is_complete) = (Vec::new(), true);
+        for number in numbers {
             let path = self.get_segment_path(service_id, number);
             let bytes = match fs::read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => break,
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    is_complete = false;
+                    continue;
+                }
                 result => result.with_context(|| format!("cannot read {}", path.display()))?,
             };
             let mut rest = &bytes[..];
@@ -98,12 +126,11 @@ impl AttemptLogs {
                 attempts.extend(record);
             }
             // A running service may be writing the last record, whose attempts it has not sent.
-            is_intact &= rest.is_empty() || is_running;
-            number += 1;
+            is_complete &= rest.is_empty() || is_running;
         }
         Ok(LoggedAttempts {
             attempts,
-            is_complete: is_intact && number > first_segment,
+            is_complete,
         })
     }
 

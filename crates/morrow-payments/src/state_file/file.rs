@@ -36,7 +36,7 @@ const APPLICATION_ID: i32 = i32::from_be_bytes(*b"MrrW");
 /// write-ahead log of a file that has it unless the lock file is empty, and only then reads the version.
 pub(super) const LEGACY_APPLICATION_ID: i32 = i32::from_be_bytes(*b"Mrrw");
 /// How long another process's transaction can delay this one.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(5);
 const CACHE_KIB: i64 = 32 * 1024;
 /// A commit copies the write-ahead log into the database once it has this many pages.
@@ -141,6 +141,15 @@ impl Database {
             "its format version is {version}, expected at most {FORMAT_VERSION}"
         );
         let directory = SyncOnDrop(File::open(real_path.with_file_name(""))?);
+        // Leaving rollback mode erases the only sign of a backup, so this file keeps it until the commit.
+        let first_open_path = real_path.with_added_extension("first-open");
+        if header.is_unused_or_backup() && is_alone {
+            if !first_open_path.try_exists()? {
+                File::create(&first_open_path)?;
+            }
+            directory.0.sync_all()?;
+        }
+        let is_first_open = is_alone && first_open_path.try_exists()?;
         enable_write_ahead_log(&connection)?;
         if is_alone {
             let stamp = lock_file.add_stamp(&Header::read_from(claim.get_descriptor())?)?;
@@ -174,7 +183,7 @@ impl Database {
         if is_adopted || is_alone || !ended_segments.is_empty() || file.query_flag(needs_attempts) {
             let migrated_paths = file.run_transaction(|engine| {
                 engine.summary.is_backup |=
-                    header.is_unused_or_backup() && engine.summary.current_network.is_some();
+                    is_first_open && engine.summary.current_network.is_some();
                 if is_adopted {
                     engine.adopt_network();
                 } else if let (None, Some(id)) = (engine.summary.current_network, marked_id) {
@@ -187,6 +196,10 @@ impl Database {
                 migration::copy_pending_files(path, engine)
             })?;
             migrated_paths.iter().try_for_each(fs::remove_file)?;
+            if is_first_open {
+                fs::remove_file(&first_open_path)?;
+                sync_parent_directory(&real_path)?;
+            }
             ended_segments
                 .iter()
                 .try_for_each(|it| delete_segment(it))?;
@@ -211,7 +224,8 @@ impl Database {
 
     /// Runs `job` atomically, and stores its changes and all deferred ones durably.
     pub fn run_transaction<T>(&mut self, job: impl FnOnce(&mut Engine) -> Result<T>) -> Result<T> {
-        let result = run_without_suspension(|| {
+        let has_service = self.query_flag(|it| self.attempt_logs.has_running_service(it));
+        let result = run_without_suspension(has_service, || {
             let transaction =
                 (self.connection).transaction_with_behavior(TransactionBehavior::Immediate)?;
             let mut session = self.session.lock();

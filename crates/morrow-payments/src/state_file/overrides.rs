@@ -132,7 +132,10 @@ impl StateFile {
                 BlockingCondition::LateId(_) => {
                     engine.summary.late_transfers = LateTransfers::Confirmed;
                 }
-                _ => engine.summary.may_lack_random_ids = false,
+                _ => {
+                    engine.summary.may_lack_random_ids = false;
+                    engine.restore_token_guard();
+                }
             }
             Ok(())
         };

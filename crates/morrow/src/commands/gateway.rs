@@ -81,6 +81,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 async fn run_gateway(arguments: Arguments) -> Result<()> {
     let reload_signal = ReloadSignal::install_handler()?;
+    morrow_payments::defer_suspension()?;
     let load_files = async {
         let credentials = arguments.load_credentials()?;
         let key = arguments.account.read_key()?;

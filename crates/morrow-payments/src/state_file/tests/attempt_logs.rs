@@ -150,3 +150,40 @@ async fn attempt_of_a_killed_service_conflicts_on_the_next_network() {
         }
     ));
 }
+
+#[tokio::test]
+async fn backup_from_before_a_service_imports_its_surviving_log() {
+    let killed = Service::start().await.copy_files();
+    let earlier = Fixture::load(4);
+    drop(earlier.open_state_file().unwrap());
+    fs::copy(&earlier.path, &killed.path).unwrap();
+    assert_eq!(
+        list_attempts(&killed.open_state_file().unwrap()).await,
+        ["a"]
+    );
+    assert!(list_segments(&killed).is_empty());
+}
+
+#[tokio::test]
+async fn segments_after_a_deleted_one_are_imported() {
+    let killed = Service::start().await.copy_files();
+    for path in list_segments(&killed) {
+        let (prefix, number) = path.to_str().unwrap().rsplit_once('-').unwrap();
+        fs::rename(&path, format!("{prefix}-100{number}")).unwrap();
+    }
+    let state_file = killed.open_state_file().unwrap();
+    assert_eq!(list_attempts(&state_file).await, ["a"]);
+    assert!(has_unrecorded_attempts(&state_file).await);
+}
+
+#[tokio::test]
+async fn log_of_another_key_is_not_imported() {
+    let mut killed = Service::start().await.copy_files();
+    fs::remove_file(&killed.path).unwrap();
+    killed.key = SigningKey::from_seed([1; 32]);
+    assert!(
+        list_attempts(&killed.open_state_file().unwrap())
+            .await
+            .is_empty()
+    );
+}

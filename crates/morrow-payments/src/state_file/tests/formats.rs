@@ -100,11 +100,21 @@ fn converted_digest_that_includes_a_deadline_is_no_conflict() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_converted_digest_without_a_stored_receipt_is_no_conflict() {
+const DEADLINE_MS: u64 = 1_900_000_000_000;
+
+/// Returns the decision for a repeat with `deadline_ms` and `extra_amount`, of a converted payment that has a
+/// deadline and no stored receipt.
+fn decide_converted_repeat(deadline_ms: u64, extra_amount: u64) -> String {
     let fixture = Fixture::load(5);
-    let order = fixture.read_orders().remove(4);
+    let mut order = fixture.read_orders().remove(4);
+    let set_deadline = |order: &mut Order, deadline_ms| {
+        let memo = morrow_types::Memo {
+            expires_at_ms: Some(deadline_ms),
+            ..morrow_types::Memo::decode(&order.payment.memo)
+        };
+        order.payment.memo = memo.encode().unwrap();
+    };
+    set_deadline(&mut order, DEADLINE_MS);
     fixture.run_transaction(|engine| {
         let Decision::Paid(paid) = decision::decide_order(engine, &order).unwrap() else {
             panic!("reference {} was lost", order.reference);
@@ -112,9 +122,36 @@ fn known_issue_converted_digest_without_a_stored_receipt_is_no_conflict() {
         let tag = crate::id::get_tag(&paid.id);
         let entry = engine.get_entry(&tag).unwrap().unwrap();
         assert!(entry.transfer.is_none() && engine.get_receipt(paid).unwrap().is_none());
-        // It differs from today's digest of the payment, as one with a deadline does.
-        engine.replace_entry(entry, |it| it.digest = [0; 16]);
-        let decision = describe_decision(engine, &order);
-        assert_eq!(decision, "paid", "known issue: the equal request conflicts");
-    });
+        // The digest of release 0.4.1
+        let Payment {
+            receiver,
+            amount,
+            currency,
+            memo,
+        } = &order.payment;
+        let digest = morrow_crypto::hash_parts(&[
+            paid.id.as_bytes(),
+            &receiver.0,
+            &amount.to_le_bytes(),
+            currency.as_bytes(),
+            memo,
+        ]);
+        engine.replace_entry(entry, |it| it.digest = digest.0.as_chunks().0[0]);
+        set_deadline(&mut order, deadline_ms);
+        order.payment.amount += extra_amount;
+        describe_decision(engine, &order)
+    })
+}
+
+#[test]
+fn converted_digest_without_a_stored_receipt_is_no_conflict() {
+    assert_eq!(decide_converted_repeat(DEADLINE_MS, 0), "paid");
+    assert_ne!(decide_converted_repeat(DEADLINE_MS, 1), "paid");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_converted_digest_is_no_conflict_for_another_deadline() {
+    let decision = decide_converted_repeat(DEADLINE_MS + 1, 0);
+    assert_eq!(decision, "paid", "known issue: the equal request conflicts");
 }

@@ -536,8 +536,7 @@ async fn row_without_an_anchor_is_lost_only_once_the_log_lacks_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_abandoned_row_without_an_anchor_is_withdrawn_after_a_read_of_the_log() {
+async fn abandoned_row_without_an_anchor_is_withdrawn_after_a_read_of_the_log() {
     let fixture = Fixture::load(4);
     let payments = sign_payments(&fixture);
     let mut model = Model::new(&fixture, &payments[..2], 0);
@@ -548,10 +547,12 @@ async fn known_issue_abandoned_row_without_an_anchor_is_withdrawn_after_a_read_o
     (model.start_generation(0, split_log(&model.log, 3)).await).unwrap();
     model.read_log(model.log.len()).await.unwrap();
     let decision = decide_order(&model.state_file, &abandoned).await;
-    assert!(
-        !matches!(decision, Decision::Paid(_)),
-        "known issue: the payment of abandoned block 4 stays acknowledged"
-    );
+    assert!(matches!(decision, Decision::Send(it) if it.needs_proof));
+    assert_eq!(model.list_lost_heights().await, []);
+    let (kept, receipt) = model.log[2].payment.clone().unwrap();
+    model.import_receipt(receipt).await.unwrap();
+    let decision = decide_order(&model.state_file, &kept).await;
+    assert!(matches!(decision, Decision::Paid(_)));
 }
 
 #[tokio::test]

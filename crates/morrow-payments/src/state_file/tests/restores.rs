@@ -227,3 +227,20 @@ async fn file_of_format_4_is_compared_with_its_last_block_until_the_user_skips_i
         .unwrap();
     state_file.check_headers(vec![header]).await.unwrap();
 }
+
+#[test]
+fn backup_is_recognized_after_a_failed_first_open() {
+    let (fixture, restored) = (Fixture::load(4), Fixture::load(4));
+    assert!(!fixture.run_transaction(|it| it.summary.is_backup));
+    fs::remove_file(&restored.path).unwrap();
+    (Connection::open(&fixture.path).unwrap())
+        .execute("VACUUM INTO ?", [restored.path.to_str()])
+        .unwrap();
+    // The marker is read after the change of the journal mode, and before the first transaction.
+    let marker_path = restored.path.with_added_extension("network");
+    fs::create_dir(&marker_path).unwrap();
+    restored.assert_refused("cannot read");
+    fs::remove_dir(&marker_path).unwrap();
+    assert!(restored.run_transaction(|it| std::mem::take(&mut it.summary.is_backup)));
+    assert!(!restored.run_transaction(|it| it.summary.is_backup));
+}

@@ -129,7 +129,9 @@ impl Token {
             self.module.open_ro_session(slot)?,
             read_secret_file(&self.uri.pin_path)?,
         );
-        let pin = str::from_utf8(&pin)?.trim_end_matches(['\r', '\n']);
+        let pin = str::from_utf8(&pin)?
+            .trim_start_matches('\u{feff}')
+            .trim_end_matches(['\r', '\n']);
         match session.login(UserType::User, Some(&pin.into())) {
             Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {}
             Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {

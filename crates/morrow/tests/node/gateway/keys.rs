@@ -184,15 +184,23 @@ fn token_pays_with_no_key_whose_seed_a_key_file_can_have() {
 }
 
 #[test]
+fn pin_file_can_have_a_byte_order_mark() {
+    let network = TestNetwork::initialize(&[]);
+    let token = Token::create(&network);
+    let uri = token.generate_key("bank", "");
+    fs::write(network.directory.path().join("pin"), "\u{feff}1234\r\n").unwrap();
+    token.create_account("bank", &format!("keygen --output bank.key --pkcs11 {uri}"));
+}
+
+#[test]
 fn token_stops_at_a_transfer_whose_id_it_does_not_derive() {
     let network = TestNetwork::start(&[]);
     let token = Token::create(&network);
     let uri = token.generate_key("bank", "");
     let account = token.create_account("bank", &format!("keygen --output bank.key --pkcs11 {uri}"));
-    let (command, id) = (
-        account.format_single("r1", 1),
-        TransferId::new(get_unix_ms(), &[0; 10]),
-    );
+    let command = account.format_single("r1", 1);
+    let ids = [0, 1].map(|it| TransferId::new(get_unix_ms(), &[it; 10]));
+    let id = ids[0];
     let output = token.run_client(&command.replace("--reference r1", &format!("--id {id}")));
     assert_failure(&output, 1, "needs --reference instead of --id");
     // Another program signs with the token.
@@ -202,7 +210,8 @@ fn token_stops_at_a_transfer_whose_id_it_does_not_derive() {
         currency: "EUR".parse().unwrap(),
         memo: Vec::new(),
     };
-    let transfer = payment.to_fields(account.key, id).sign_with(&network.get_network(), |message| {
+    for (id, amount) in ids.into_iter().zip(2..) {
+        let transfer = payment.to_fields(account.key, id).sign_with(&network.get_network(), |message| {
         network.write_file("message", message);
         network.run_script(&format!(
             "SOFTHSM2_CONF=softhsm.conf pkcs11-tool --module {SOFTHSM_MODULE} --token-label bank --pin 1234 \
@@ -210,15 +219,16 @@ fn token_stops_at_a_transfer_whose_id_it_does_not_derive() {
         ));
         morrow_crypto::Signature(network.read_file("signature").try_into().unwrap())
     });
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let outcome =
-        runtime.block_on(async { network.create_client().submit(transfer.unwrap()).await });
-    assert_eq!(outcome.get_name(), "acknowledged");
-    let flag = format!("--ignore-unknown-ids {id}");
-    assert_failure(&token.run_client(&command), 1, &flag);
-    token.run_json(&account.format_command("reconcile", &flag));
-    token.run_json(&account.format_single("r2", 2));
-    account.assert_paid(&network, 1..=2);
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let outcome =
+            runtime.block_on(async { network.create_client().submit(transfer.unwrap()).await });
+        assert_eq!(outcome.get_name(), "acknowledged");
+        let flag = format!("--ignore-unknown-ids {id}");
+        assert_failure(&token.run_client(&command), 1, &flag);
+        token.run_json(&account.format_command("reconcile", &flag));
+        token.run_json(&account.format_single(&format!("r{amount}"), amount));
+    }
+    account.assert_paid(&network, [1, 1, 2, 3]);
 }
 
 #[test]

@@ -137,8 +137,12 @@ fn command_that_is_stopped_in_a_transaction_delays_no_payment() {
     }
     assert_eq!(gateway.client.pay_reference("r1", 1).0, 200);
     assert!(is_write_locked(&account));
+    // The gateway's unstored changes are limited, so the command must not keep the lock.
+    std::thread::sleep(Duration::from_secs(25));
+    let is_released = (0..60).any(|_| !is_write_locked(&account));
     child.kill().unwrap();
     child.wait().unwrap();
+    assert!(is_released);
     network.run_json(&line);
     account.assert_paid(&network, (1..=1).chain(101..=30_000));
 }

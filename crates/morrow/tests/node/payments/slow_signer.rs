@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use morrow_crypto::{PublicKey, Signature, SigningKey};
 use morrow_payments::{
     ExternalSigner, Order, Origin, Payer, PayerConfig, Payment, PaymentKey, PaymentStatus,
@@ -17,11 +17,11 @@ use crate::support::{TestNetwork, wait_until};
 const TIMEOUT: Duration = Duration::from_secs(10);
 const ORDER_COUNT: usize = 40;
 
-/// Runs `fault` before one signature in the middle of the batch.
+/// Runs `fault` before each signature, with the number of earlier ones.
 struct FaultySigner {
     key: SigningKey,
     call_count: AtomicUsize,
-    fault: fn() -> Result<()>,
+    fault: fn(usize) -> Result<()>,
     threads: ThreadPool,
 }
 
@@ -31,9 +31,7 @@ impl ExternalSigner for FaultySigner {
     }
 
     fn sign_message(&self, message: &[u8]) -> Result<Signature> {
-        if self.call_count.fetch_add(1, Ordering::Relaxed) == ORDER_COUNT / 2 {
-            (self.fault)()?;
-        }
+        (self.fault)(self.call_count.fetch_add(1, Ordering::Relaxed))?;
         Ok(self.key.sign(message))
     }
 
@@ -42,7 +40,7 @@ impl ExternalSigner for FaultySigner {
     }
 }
 
-fn create_payer(network: &TestNetwork, fault: fn() -> Result<()>) -> Payer {
+fn create_payer(network: &TestNetwork, fault: fn(usize) -> Result<()>) -> Payer {
     let signer = FaultySigner {
         key: SigningKey::from_seed([9; 32]),
         call_count: AtomicUsize::new(0),
@@ -61,7 +59,7 @@ fn create_payer(network: &TestNetwork, fault: fn() -> Result<()>) -> Payer {
     Payer::new(network.create_client(), state_file, config)
 }
 
-fn create_orders() -> Arc<[Order]> {
+fn create_orders(count: usize) -> Arc<[Order]> {
     let create_order = |index| Order {
         reference: format!("r{index}").parse().unwrap(),
         payment: Payment {
@@ -73,11 +71,11 @@ fn create_orders() -> Arc<[Order]> {
         origin: Origin::Program,
         is_repeat_allowed: false,
     };
-    (0..ORDER_COUNT).map(create_order).collect()
+    (0..count).map(create_order).collect()
 }
 
-async fn assert_paid(payer: &Payer) {
-    let statuses = payer.pay_orders(create_orders()).await.unwrap();
+async fn assert_paid(payer: &Payer, count: usize) {
+    let statuses = payer.pay_orders(create_orders(count)).await.unwrap();
     let is_paid = |it: &PaymentStatus| matches!(it, PaymentStatus::Paid { .. });
     assert!(statuses.iter().all(is_paid), "{statuses:?}");
 }
@@ -85,18 +83,23 @@ async fn assert_paid(payer: &Payer) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn signing_time_does_not_count_toward_the_timeout() {
     let network = TestNetwork::start(&[]);
-    let payer = create_payer(&network, || {
-        std::thread::sleep(TIMEOUT + Duration::from_secs(3));
+    let payer = create_payer(&network, |call_count| {
+        if call_count == ORDER_COUNT / 2 {
+            std::thread::sleep(TIMEOUT + Duration::from_secs(3));
+        }
         Ok(())
     });
-    assert_paid(&payer).await;
+    assert_paid(&payer, ORDER_COUNT).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn transfers_are_sent_before_the_whole_batch_is_signed() {
     let network = TestNetwork::start(&[]);
-    let payer = create_payer(&network, || bail!("the signer fails"));
-    let statuses = payer.pay_orders(create_orders()).await.unwrap();
+    let payer = create_payer(&network, |call_count| {
+        ensure!(call_count != ORDER_COUNT / 2, "the signer fails");
+        Ok(())
+    });
+    let statuses = payer.pay_orders(create_orders(ORDER_COUNT)).await.unwrap();
     assert!(matches!(statuses[0], PaymentStatus::Paid { .. }));
     assert!(matches!(
         statuses[ORDER_COUNT - 1],
@@ -108,9 +111,20 @@ async fn transfers_are_sent_before_the_whole_batch_is_signed() {
     };
     let wait = || wait_until("a part of the batch is ordered", || count_payments() > 0);
     std::thread::scope(|scope| drop(scope.spawn(wait)));
-    assert_paid(&payer).await;
+    assert_paid(&payer, ORDER_COUNT).await;
     assert_eq!(
         std::thread::scope(|it| it.spawn(count_payments).join().unwrap()),
         ORDER_COUNT
     );
+}
+
+/// A slot has 35 s, and the signatures take at least 150 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batch_whose_signatures_take_more_than_four_slots_is_paid() {
+    let network = TestNetwork::start(&["--transfer-lifetime-ms", "5000"]);
+    let payer = create_payer(&network, |_| {
+        std::thread::sleep(Duration::from_millis(100));
+        Ok(())
+    });
+    assert_paid(&payer, 1500).await;
 }
