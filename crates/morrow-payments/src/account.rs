@@ -16,7 +16,7 @@ use morrow_types::{Height, Network, Receipt, Transfer, TransferRef};
 use rayon::prelude::*;
 
 use crate::decision::Attempt;
-use crate::id::{SlotSchedule, TagKey};
+use crate::id::{SlotSchedule, Tag, TagKey};
 use crate::{
     AccountName, ExternalSigner, MasterKey, Order, PaymentKey, PolicyViolation, Reference,
 };
@@ -35,6 +35,7 @@ pub struct Account {
     pub network: Network,
     pub schedule: SlotSchedule,
     pub tag_key: TagKey,
+    pub cutover_tag: Tag,
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
     log_gaps: OnceLock<Vec<LogGap>>,
@@ -91,6 +92,7 @@ impl Account {
             sender,
             network: *network,
             schedule,
+            cutover_tag: tag_key.derive_cutover_tag(),
             tag_key,
             signer,
             requires_generation: AtomicBool::new(false),

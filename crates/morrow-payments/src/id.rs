@@ -35,6 +35,11 @@ impl TagKey {
         self.hash_text(3, "")
     }
 
+    /// Returns the tag of the transfers that announce the key's cutover.
+    pub fn derive_cutover_tag(&self) -> Tag {
+        self.hash_text(4, "")
+    }
+
     /// Returns the tag of a normalized reference, which all of its spellings share.
     pub fn derive_tag(&self, normalized: &str) -> Tag {
         self.hash_text(0, normalized)

@@ -302,7 +302,7 @@ impl Payer {
     }
 
     /// Keeps the record current from now on, and returns the next failure to do so. A service calls
-    /// this in a loop, so that no payment has to wait for the log.
+    /// this in a loop, so that no payment has to wait for the log. It also announces any cutover.
     pub async fn follow_log(&self) -> Result<Infallible> {
         let mut failures = Vec::new();
         for log in self.iter_logs() {
@@ -312,7 +312,12 @@ impl Payer {
                 Err(progress.describe_failure())
             }));
         }
-        match futures::future::select_all(failures).await {
+        let announcements = (self.iter_logs()).map(|log| Box::pin(log.keep_cutover_announced()));
+        let failure = tokio::select! {
+            failure = futures::future::select_all(failures) => failure,
+            (never, ..) = futures::future::select_all(announcements) => match never {},
+        };
+        match failure {
             (result, 0, _) => result,
             (Err(error), index, _) => {
                 let predecessor = self.predecessors[index - 1].log.state_file.get_sender();

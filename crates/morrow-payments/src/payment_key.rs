@@ -78,6 +78,10 @@ impl ExternalSigner for ReadOnlySigner {
         });
         &THREADS
     }
+
+    fn is_available(&self) -> bool {
+        false
+    }
 }
 
 impl PaymentKey {

@@ -4,12 +4,18 @@
 //! A *cutover* divides block time between them instead. The old key signs no id that a block from the
 //! cutover on can order. Its successor pays nothing until it has read the old key's transfers that far,
 //! and then only references that they lack.
+//!
+//! A copy of the old key that never gets the updated key file reads only that key's transfers. So one of
+//! them, the *announcement*, states the cutover.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::PublicKey;
 
+use crate::account::Account;
 use crate::id::SlotSchedule;
-use crate::{StateFile, Timestamp};
+use crate::{AccountName, Order, Origin, Payment, Reference, StateFile, Timestamp};
+
+const ANNOUNCEMENT_PREFIX: &str = "morrow/v1/cutover";
 
 /// An earlier key of the same payer, whose references count as paid.
 #[derive(Clone)]
@@ -46,6 +52,42 @@ impl Retirement {
             cutover: Timestamp(schedule.get_start_ms(last_slot + 1)),
             successor: None,
         }
+    }
+
+    /// Returns the contents of the announcement, or `None` without a successor.
+    pub fn create_announcement(&self, account: &Account) -> Option<Order> {
+        // No account of a user has a space in its name.
+        let name = AccountName("key cutover".into());
+        let reference = Reference(ANNOUNCEMENT_PREFIX.into())
+            .with_account(account.is_master().then_some(&name));
+        let memo = format!(
+            "{ANNOUNCEMENT_PREFIX} {} {}",
+            self.cutover.0, self.successor?
+        );
+        Some(Order {
+            payment: Payment {
+                receiver: account.derive_sender(&reference),
+                amount: 0,
+                // The code of ISO 4217 for no currency
+                currency: "XXX".parse().ok()?,
+                memo: memo.into(),
+            },
+            reference,
+            origin: Origin::Program,
+            is_repeat_allowed: false,
+        })
+    }
+
+    /// Reads the `memo` of an announcement.
+    pub fn parse_announcement(memo: &[u8]) -> Option<Self> {
+        let fields = str::from_utf8(memo)
+            .ok()?
+            .strip_prefix(ANNOUNCEMENT_PREFIX)?;
+        let (cutover_ms, successor) = fields.trim_start().split_once(' ')?;
+        Some(Self {
+            cutover: Timestamp(cutover_ms.parse().ok()?),
+            successor: Some(successor.parse().ok()?),
+        })
     }
 
     /// Returns whether the ids of the slot with the block time `time` expire before the cutover.

@@ -117,6 +117,10 @@ impl Engine {
             anchors.last_transfer_height = settlement.height;
             anchors.last_transfer_ms = receipt.certified.header.timestamp_ms;
         }
+        if get_tag(&settlement.id) == self.account.cutover_tag {
+            self.apply_announcement(receipt);
+            return Ok(false);
+        }
         let (id, entry) = (settlement.id, self.find_entry_by_id(settlement.id)?);
         if entry.is_none() && !self.account.schedule.is_derived(&id) {
             let mut interrupted_ids = self.summary.interrupted_payments.values();

@@ -34,6 +34,33 @@ impl Engine {
         }
     }
 
+    /// Returns the retirement if it has a successor, and the blocks that were read lack its announcement.
+    pub fn get_unannounced_retirement(&self) -> Option<Retirement> {
+        let is_announced =
+            (self.summary.announcement).is_some_and(|it| it.0 == self.network_number);
+        (self.summary.retirement).filter(|it| it.successor.is_some() && !is_announced)
+    }
+
+    /// Adopts the cutover that the transfer of `receipt` announces, unless the file has a final one.
+    pub(super) fn apply_announcement(&mut self, receipt: &Receipt) {
+        let Some(announced) = Retirement::parse_announcement(receipt.transfer.to_ref().get_memo())
+        else {
+            return;
+        };
+        let (key, previous) = (self.account.sender, self.summary.retirement);
+        match self.set_retirement(announced) {
+            Err(error) => tracing::error!(
+                "{error}, but the log announces another cutover, so two keys may pay its references"
+            ),
+            Ok(()) if previous != Some(announced) => tracing::warn!(
+                "the log announces that key {key} is replaced at {}, so its key file here is outdated",
+                announced.cutover
+            ),
+            Ok(()) => {}
+        }
+        self.summary.announcement = Some((self.network_number, receipt.certified.header.height));
+    }
+
     pub fn set_retirement(&mut self, retirement: Retirement) -> Result<()> {
         let other = self.summary.retirement.filter(|it| *it != retirement);
         if let Some(successor) = other.and_then(|it| it.successor) {

@@ -64,6 +64,8 @@ pub struct Summary {
     pub late_transfers: LateTransfers,
     /// Set in a backup until it sends a row of a file. Its original may have rows in flight.
     pub is_backup: bool,
+    /// The number of the network and the height at which the log has announced the key's cutover.
+    pub announcement: Option<(u32, Height)>,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
@@ -239,6 +241,7 @@ impl Summary {
             unchecked_receipt_rows: 0..0,
             late_transfers: LateTransfers::None,
             is_backup: false,
+            announcement: None,
             unfinished_rows: RangeMap::new(),
             retirement: None,
             tag_key_fingerprint: None,

@@ -69,6 +69,7 @@ impl Engine {
             self.keep_unexpired_ids(payments, table.get_last_row().min_timestamp_ms);
             kept_end_ms.inspect(|it| self.withdraw_forgotten_payments(*it));
             self.settled_transfers.clear();
+            (self.summary.announcement).take_if(|it| it.0 == self.network_number && it.1 >= height);
             self.get_cursor().withdraw_blocks(height);
         }
         let rows = table.get_later_rows().to_vec();

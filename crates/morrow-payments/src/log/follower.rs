@@ -313,9 +313,10 @@ impl LogFollower {
                     engine.get_cursor().next_height,
                     engine.find_blocking_condition()?,
                     engine.needs_service_mark(),
+                    engine.get_unannounced_retirement(),
                 ))
             });
-        let (next_height, blocking_condition, needs_mark) = job.await?;
+        let (next_height, blocking_condition, needs_mark, unannounced_retirement) = job.await?;
         if needs_mark && blocking_condition.is_none() && matches!(is_latest, Ok(true)) {
             self.state_file.execute(Engine::add_service_mark).await?;
         }
@@ -355,6 +356,7 @@ impl LogFollower {
             next_height,
             head,
             failure,
+            unannounced_retirement,
         });
         Ok(())
     }

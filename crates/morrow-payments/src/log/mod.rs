@@ -1,5 +1,6 @@
 //! Keeps the record current with the log, and lets payments and lookups wait for that.
 
+mod announcement;
 pub(crate) mod continuity;
 mod file_barrier;
 mod follower;
@@ -25,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::engine::Change;
+use crate::rotation::Retirement;
 use crate::{StateFile, Timestamp};
 
 /// The limit on the wait for a negative answer, unless the configured timeout is shorter.
@@ -70,6 +72,8 @@ pub struct Progress {
     pub head: Option<Head>,
     /// The failure of the latest read.
     pub failure: Option<Failure>,
+    /// Set if the key has a successor, and the blocks that were read do not say so.
+    pub unannounced_retirement: Option<Retirement>,
 }
 
 pub struct LogReader {
@@ -84,6 +88,8 @@ pub struct LogReader {
     /// Whether the follower stores the receipts that it finds.
     stores_receipts: bool,
     quorum_reader: QuorumReader,
+    /// Held while the cutover is announced.
+    announcement: Mutex<()>,
     /// When a comparison for recorded payments last ended without a refusal, and its result.
     comparison: Mutex<Option<(Instant, Result<(), UncomparedStateFile>)>>,
     /// The follower starts on first use, so that a repeat of paid references reads no block.
@@ -106,6 +112,7 @@ impl LogReader {
             timeout,
             timeout_started_at: None,
             stores_receipts,
+            announcement: Mutex::default(),
             comparison: Mutex::default(),
             deadline_support: Mutex::default(),
             follower: OnceLock::new(),

@@ -77,6 +77,11 @@ impl<'a> PaymentRun<'a> {
         if !self.predecessors.is_empty() {
             // The future is large, and most keys do not need it.
             Box::pin(self.check_predecessors(started_at)).await?;
+            let logs = Vec::from_iter(self.predecessors.iter().map(|it| &it.log));
+            // An outdated copy may have paid until the announcement.
+            if self.announce_cutovers(&logs, started_at).await {
+                Box::pin(self.check_predecessors(started_at)).await?;
+            }
         }
         self.send_open_orders(started_at).await?;
         self.update_pending_conflicts().await
@@ -88,6 +93,7 @@ impl<'a> PaymentRun<'a> {
             if !self.wait_for_slot(started_at).await? {
                 return Ok(());
             }
+            self.announce_cutovers(&[self.log], started_at).await;
             self.check_deadline_support().await?;
             self.decide_orders(Pass::Send).await?;
             let open_count = self.list_open_indexes().len();

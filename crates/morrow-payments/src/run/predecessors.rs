@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use tokio::time::Instant;
 
 use super::{Pass, PaymentRun};
@@ -78,6 +78,35 @@ impl<'a> PaymentRun<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Waits until the log has the cutover of each of `logs`, or gives the open orders an unknown result.
+    /// Returns whether one was missing.
+    pub(super) async fn announce_cutovers(
+        &mut self,
+        logs: &[&LogReader],
+        started_at: Instant,
+    ) -> bool {
+        let mut was_missing = false;
+        for log in logs {
+            if !(log.needs_announcement(&log.watch_progress().borrow()) && self.has_open_orders()) {
+                continue;
+            }
+            was_missing = true;
+            // The future is large, and a key needs it once.
+            let result = log
+                .run_with_timeout(started_at, Box::pin(log.announce_cutover()))
+                .await;
+            if let Err(error) =
+                result.unwrap_or_else(|| Err(anyhow!("no block has ordered it in time")))
+            {
+                self.finish_open_orders(UnknownResult::LogUnavailable(format!(
+                    "the announcement of the cutover of key {} has failed: {error:#}",
+                    log.state_file.get_sender()
+                )));
+            }
+        }
+        was_missing
     }
 
     async fn find_recorded_payments(&mut self) -> Result<()> {

@@ -46,6 +46,7 @@ pub fn migrate_format_6(connection: &Connection, account: &Account) -> Result<()
         first_row_id..next_row_id,
         new.late_transfers,
         new.is_backup,
+        new.announcement,
     );
     write_root(connection, &[&encode(&(prefix, added)), rest].concat())?;
     create_missing_tables(connection)?;

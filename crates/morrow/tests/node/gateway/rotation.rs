@@ -4,7 +4,7 @@ use morrow_payments::Timestamp;
 
 use super::*;
 use crate::payments::sources::prune_blocks;
-use crate::payments::{SHORT_LIFETIME, wait_for_time};
+use crate::payments::{SHORT_LIFETIME, is_announcement, wait_for_time};
 use crate::support::assert_failure;
 
 /// The cutover is the earliest possible one.
@@ -187,7 +187,6 @@ fn replace_key_without_its_copy(network: &TestNetwork) -> [Account; 2] {
     ));
     let new = Account::generate_with_flags(network, "new", &format_rotation(&old.name));
     wait_for_time(read_cutover_ms(network, &old));
-    network.run_json(&new.format_single("r1", 1));
     [old, new]
 }
 
@@ -214,19 +213,62 @@ fn successor_stops_once_its_predecessor_has_paid_after_the_cutover() {
     }
     network.run_json(&(reconcile + &flag));
     network.run_json(&new.format_single("r2", 2));
-    new.assert_paid(&network, [1, 2]);
+    new.assert_paid(&network, [2]);
 }
 
-/// A gateway of release 0.4 ignores the cutover in the same way.
+fn count_announcements(network: &TestNetwork) -> usize {
+    let transfers = network.read_ordered_transfers();
+    transfers.iter().filter(|it| is_announcement(it)).count()
+}
+
+#[test]
+fn outdated_copy_repeats_no_payment_of_the_successor() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let [old, new] = replace_key_without_its_copy(&network);
+    network.run_json(&new.format_command("reconcile", ""));
+    network.run_json(&(new.format_single("r1", 1) + " --dry-run"));
+    assert_eq!(count_announcements(&network), 0);
+    for amount in 1..=2 {
+        network.run_json(&new.format_single(&format!("r{amount}"), amount));
+    }
+    assert_failure(&pay_with_copy(&network, &old, "r1"), 1, "has been replaced");
+    old.assert_paid(&network, []);
+    assert_eq!(count_announcements(&network), 1);
+    let summary = network.run_json(&new.format_command("reconcile", ""));
+    assert_eq!(summary[0]["paid_count"], 2);
+}
+
+#[test]
+fn idle_gateway_of_a_master_key_announces_the_cutover_before_it() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let old = Account::generate_with_flags(&network, "old", "--accounts --genesis genesis.json");
+    network.run_script("cp -p old.key copy.key; cp -p old.key.state copy.key.state");
+    let flags = format_rotation_at("old", Timestamp(morrow_client::get_unix_ms() + 86_400_000));
+    let new = Account::generate_with_flags(&network, "new", &format!("{flags} --accounts"));
+    let _gateway = GatewayProcess::spawn(&network, &new, 0, "");
+    wait_until("the cutover is announced", || {
+        count_announcements(&network) > 0
+    });
+    let command = old.format_single("r1", 1).replace("old.key", "copy.key");
+    network.run_json(&(command + " --account a"));
+    let keygen = format!("keygen --output other.key --accounts {flags}");
+    let output = network.run_client(&keygen.replace("old.key", "copy.key"));
+    assert_failure(&output, 1, "already has the successor");
+}
+
+/// `--id` stands for each program that reads no announcement, such as a gateway of an earlier release.
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_outdated_copy_repeats_no_payment_of_the_successor() {
+fn known_issue_outdated_copy_that_reads_no_announcement_pays_nothing() {
     let network = TestNetwork::start(&SHORT_LIFETIME);
-    let [old, _] = replace_key_without_its_copy(&network);
-    let output = pay_with_copy(&network, &old, "r1");
+    let [old, new] = replace_key_without_its_copy(&network);
+    network.run_json(&new.format_single("r1", 1));
+    let id = morrow_types::TransferId::new(morrow_client::get_unix_ms(), &[1; 10]);
+    let command = old.format_single("r1", 1).replace(&old.name, "copy");
+    let output = network.run_client(&command.replace("--reference r1", &format!("--id {id}")));
     assert!(
         !output.status.success(),
-        "known issue: both keys have paid the reference"
+        "known issue: validators order a transfer of the replaced key"
     );
 }
 

@@ -140,11 +140,11 @@ impl Account {
         fs::write(&self.state_path, backup).unwrap();
     }
 
-    /// Returns the amounts of the account's transfers, ascending.
+    /// Returns the amounts of the account's transfers, ascending, without the announcement of its cutover.
     pub fn list_amounts(&self, transfers: &[Value]) -> Vec<u64> {
         let own = transfers
             .iter()
-            .filter(|transfer| transfer["sender"] == self.key.to_string());
+            .filter(|it| it["sender"] == self.key.to_string() && !is_announcement(it));
         let mut amounts: Vec<u64> = own
             .map(|transfer| transfer["amount"].as_u64().unwrap())
             .collect();
@@ -157,6 +157,10 @@ impl Account {
         let amounts = self.list_amounts(&network.read_ordered_transfers());
         assert_eq!(amounts, Vec::from_iter(expected));
     }
+}
+
+pub fn is_announcement(transfer: &Value) -> bool {
+    transfer["amount"] == 0 && transfer["currency"] == "XXX"
 }
 
 /// Returns `command` for a file that is made now.
