@@ -26,8 +26,7 @@ It costs one more transaction for each request and predecessor, and the old secr
 
 A test sends a new reference to both gateways every 40 ms across the cutover, and finds each once in the log. It fails if the old key ignores the cutover.
 
-Another machine that never gets the updated key file goes on paying. No client can prevent that, because the network revokes no account key. The successor keeps following the old key's transfers, so
-it repeats none that it has seen.
+Another machine that never got the updated key file went on paying, and I thought that no client could prevent that. An [announcement in the log](bugs/old-release-pays-past-cutover.md) now does.
 
 ## Faults of the first version
 

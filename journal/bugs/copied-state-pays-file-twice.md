@@ -13,23 +13,24 @@ A file's check sees the log and its own state file. Another copy's transfers in 
 ## Fix
 
 A state file knows that it is a backup if it is in rollback mode and names a network, as after the documented `VACUUM INTO`. Until it has sent a row, each file that passes its check waits for the end of the slot, and is checked again.
-Every transfer that the original had sent is then ordered or expired. A rebuilt state file on a production network does the same. On a development network it does not, because the fault runs rebuild one every few seconds.
+Every transfer that the original had sent is then ordered or expired. A rebuilt state file on a production network does the same, and so does a copy, which has another inode or creation time than the one that it stores. On a development network neither does, because the fault runs make one every few seconds.
 
 ## What remains
 
-Two state files that both send files, or a copy from `cp`. The network removes only a repeated id. A row's id must depend on its reference alone, to meet a gateway's payment of it, so it cannot also meet a rewriting.
+Two state files that both send files, or a snapshot of the disk. The network removes only a repeated id. A row's id must depend on its reference alone, to meet a gateway's payment of it, so it cannot also meet a rewriting.
 A wait only moves the race, because two copies can end their waits together. Mutual exclusion needs a further ordered transfer:
 
 | Option (reasoned, not built) | Verdict |
 |---|---|
 | A marker transfer before each file | Every ledger would see a transfer that no row has, and a copy of release 0.5.0 would not take part. |
-| A marker only from copies | The original notices it only in the next slot, so each of a copy's files would wait that long, and a copy from `cp` does not know what it is. |
+| A marker only from copies | The original notices it only in the next slot, so each of a copy's files would wait that long, and a snapshot does not know what it is. |
+| Each state file sends files only in its own slots | The copies cannot agree on those without a transfer, and every file would wait for minutes. |
 | Send one row first, and check again | It still pays that row twice, and pays a part of a file that is then refused. |
 
 ## Cost
 
-The first file on a backup waits for up to one slot, also with `--dry-run`.
+The first file on a backup or a moved state file waits for up to one slot, also with `--dry-run`.
 
 ## Test
 
-`backup_sends_no_rewriting_of_a_row_that_its_original_has_in_flight`, and the expected failure `known_issue_two_state_files_that_send_together_pay_no_rewriting`.
+`backup_sends_no_rewriting_of_a_row_that_its_original_has_in_flight`, `copy_of_a_closed_file_counts_as_a_backup_on_a_production_network`, and the expected failure `known_issue_two_state_files_that_send_together_pay_no_rewriting`.

@@ -18,6 +18,7 @@ The second spelling may have competed for the shared id before it took its own, 
 
 Waiting by default would make every `recover rehearse` take six minutes, and break the scripts that run it, for networks whose keys a dealer has seen. Starting the generation a slot ahead of the clocks would misdate its receipts.
 Signing the generation into each transfer would end all replays, but changes the protocol and every client.
+A spelling that has competed could wait for the next slot before it takes its own id. That would delay such payments by minutes on every network, and a copy that lacks the withdrawn blocks would still take the shared id.
 
 ## Test
 

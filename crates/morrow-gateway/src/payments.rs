@@ -22,6 +22,8 @@ use crate::error::{ApiError, ErrorCode};
 use crate::request::{parse_batch, parse_lookup, parse_order};
 use crate::{Gateway, Server};
 
+/// The attempts that an overload has shed stay in memory until their slot ends. It exceeds every `--max-pending`.
+const MAX_ATTEMPT_COUNT: usize = 2_000_000;
 /// Holds the longest memo with every byte escaped.
 const MAX_PAYMENT_BYTES: usize = 32 * 1024;
 const MAX_BATCH_BYTES: usize = 16 * 1024 * 1024;
@@ -62,7 +64,10 @@ impl Gateway {
     /// Only an outage accumulates attempts. After it, those that no hub repeats remain until their
     /// ids expire, and must not block new payments.
     fn get_max_attempt_count(&self) -> Option<usize> {
-        (self.find_outage_reason()).map(|_| self.limits.max_pending_count)
+        Some(
+            (self.find_outage_reason())
+                .map_or(MAX_ATTEMPT_COUNT, |_| self.limits.max_pending_count),
+        )
     }
 
     fn check_request(&self, reference: &Reference, origin: Origin) -> Result<(), ApiError> {

@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use anyhow::Result;
@@ -38,6 +38,8 @@ pub struct Account {
     pub cutover_tag: Tag,
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
+    /// The highest block in which this process has paid. It outlasts a payer, which a reload replaces.
+    pub paid_height: AtomicU64,
     log_gaps: OnceLock<Vec<LogGap>>,
     signer: Signer,
     /// The signatures that this process is sending, each with the hash of the reference that it commits
@@ -96,6 +98,7 @@ impl Account {
             tag_key,
             signer,
             requires_generation: AtomicBool::new(false),
+            paid_height: AtomicU64::new(0),
             log_gaps: OnceLock::new(),
             in_flight: Mutex::default(),
         })

@@ -60,8 +60,6 @@ pub struct Payer {
     catch_up: LogWait,
     /// For how long reading the log was stalled. It counts toward the timeout of the next payments.
     stall_ms: AtomicU64,
-    /// The highest block in which this payer has paid.
-    paid_height: AtomicU64,
     fetch_permits: Semaphore,
     verifier: Mutex<ReceiptVerifier>,
 }
@@ -79,7 +77,6 @@ impl Payer {
             timeout: config.timeout,
             catch_up: OnceCell::new(),
             stall_ms: AtomicU64::new(0),
-            paid_height: AtomicU64::new(0),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             verifier: Mutex::new(client.create_receipt_verifier()),
             log: LogReader::new(
@@ -384,10 +381,15 @@ impl Payer {
         Ok(())
     }
 
-    /// Reads the log past the payments that this payer has sent. A process does this before it exits,
+    /// Reads the log past the payments that any payer of its [`StateFile`] has sent. A process does this before it exits,
     /// so that its next run needs none of those blocks, which may be pruned by then.
     pub async fn read_past_payments(&self) -> Result<()> {
-        let paid_height = self.paid_height.load(Ordering::Relaxed);
+        let paid_height = self
+            .log
+            .state_file
+            .account
+            .paid_height
+            .load(Ordering::Relaxed);
         if paid_height == 0 {
             return Ok(());
         }
@@ -441,14 +443,14 @@ impl Payer {
         self.log.watch_progress().borrow().get_block_time()
     }
 
-    fn raise_paid_height(&self, run: &PaymentRun) {
+    pub(crate) fn raise_paid_height(&self, run: &PaymentRun) {
         for status in &run.statuses {
             if let Some(PaymentStatus::Paid {
                 settlement,
                 is_recorded: false,
             }) = status
             {
-                self.paid_height
+                (self.log.state_file.account.paid_height)
                     .fetch_max(settlement.height.0, Ordering::Relaxed);
             }
         }

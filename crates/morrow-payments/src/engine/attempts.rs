@@ -127,8 +127,17 @@ impl Attempts {
         self.get(tag)
     }
 
-    pub fn list_deferred(&self) -> Vec<Entry> {
-        let mut attempts = Vec::from_iter(self.deferred.values().map(|it| (**it).clone()));
+    /// Returns the deferred attempts that add something to the recorded ones. An overload can leave millions
+    /// of others until the slot ends.
+    pub fn list_unrecorded(&self) -> Vec<Entry> {
+        let is_recorded = |attempt: &Entry| {
+            self.recorded.get(&attempt.tag).is_some_and(|it| {
+                (it.id, &it.reference) == (attempt.id, &attempt.reference)
+                    && (attempt.competitors.keys()).all(|text| it.competitors.contains_key(text))
+            })
+        };
+        let deferred = self.deferred.values().map(Box::as_ref);
+        let mut attempts = Vec::from_iter(deferred.filter(|it| !is_recorded(it)).cloned());
         attempts.sort_unstable_by_key(|it| it.row_id);
         attempts
     }
@@ -207,5 +216,24 @@ impl Attempts {
         if attempt.has_random_id() {
             (self.random_id_keys).extend(attempt.iter_keys().map(|key| (key, attempt.tag)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deferred_attempt_is_stored_again_only_if_its_commit_is_discarded() {
+        let mut attempts = Attempts::default();
+        attempts.insert(Entry {
+            is_deferred: true,
+            ..Entry::new(0, TransferId::new(1, &[1; 10]), [0; 16])
+        });
+        let attempt = attempts.list_unrecorded().remove(0);
+        attempts.record(attempt);
+        assert!(attempts.list_unrecorded().is_empty());
+        attempts.load_update(AttemptUpdate::default());
+        assert_eq!(attempts.list_unrecorded().len(), 1);
     }
 }

@@ -242,7 +242,8 @@ impl Engine {
     /// Removes the lost `uses` of a reference that its `payment` has replaced, and marks those that it may have.
     fn remove_repaid_uses(&self, uses: &mut Vec<LostPayment>, payment: &Entry) {
         let window_ms = self.summary.reference_window_ms.unwrap_or(u64::MAX);
-        let latest_created_ms = self.get_order_times(payment).end() + MAX_CREATION_LEAD_MS;
+        let paid_ms = *self.get_order_times(payment).end();
+        let latest_created_ms = paid_ms + MAX_CREATION_LEAD_MS;
         let is_single = uses.len() == 1;
         uses.retain_mut(|lost| {
             if !self.is_repayment(payment.id, lost) {
@@ -254,9 +255,11 @@ impl Engine {
                 Some(Timestamp(created_ms)) => (start_ms.saturating_sub(window_ms)
                     ..=end_ms + MAX_CREATION_LEAD_MS)
                     .contains(&created_ms),
-                // Another copy may have paid the next use, which is created a window after the lost one.
+                // The payment may be that of another use, which is a window apart from the lost one.
                 None => {
-                    payment.id == lost.id || latest_created_ms <= start_ms.saturating_add(window_ms)
+                    payment.id == lost.id
+                        || (latest_created_ms <= start_ms.saturating_add(window_ms)
+                            && start_ms <= paid_ms.saturating_add(window_ms))
                 }
             };
             lost.may_be_repaid = true;
@@ -267,6 +270,10 @@ impl Engine {
     /// Returns the earliest block time at which the current log can hold a payment that replaces `lost`.
     pub(super) fn get_first_repayment_ms(&self, lost: &LostPayment) -> u64 {
         let id_range = self.account.network.get_id_range(lost.id.get_created_ms());
+        // A sibling can bring back blocks that the file had withdrawn, with the original of any loss.
+        if (self.iter_replacing_generations()).any(|it| *id_range.start() < it.timestamp_ms) {
+            return 0;
+        }
         let generations = self.list_generation_starts();
         // A generation that started before the id's slot has not withdrawn it, unless block time was ahead.
         let earlier_count = generations.partition_point(|it| it.timestamp_ms < *id_range.start());

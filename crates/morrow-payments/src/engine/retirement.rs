@@ -11,8 +11,16 @@ impl Engine {
     /// Returns the cutover if the key may sign no id at the cursor's time, or at `min_time` if that is later.
     pub fn find_passed_cutover(&self, min_time: Timestamp) -> Option<Timestamp> {
         let time = Timestamp(self.get_network(self.network_number).timestamp_ms).max(min_time);
-        let retirement = self.summary.retirement?;
-        (!retirement.permits_slot(self.account.schedule, time)).then_some(retirement.cutover)
+        let own_cutover = self.summary.retirement.map(|it| it.cutover);
+        let cutover = own_cutover
+            .into_iter()
+            .chain(self.summary.announced_cutover)
+            .min()?;
+        let retirement = Retirement {
+            cutover,
+            successor: None,
+        };
+        (!retirement.permits_slot(self.account.schedule, time)).then_some(cutover)
     }
 
     /// Records a payment of the key that its cutover forbids. The error is logged if `is_first_of_block`.
@@ -41,24 +49,26 @@ impl Engine {
         (self.summary.retirement).filter(|it| it.successor.is_some() && !is_announced)
     }
 
-    /// Adopts the cutover that the transfer of `receipt` announces, unless the file has a final one.
+    /// Any transfer with the announcement's tag counts, or a thief could take that id in every slot and so
+    /// keep the successor from paying.
     pub(super) fn apply_announcement(&mut self, receipt: &Receipt) {
-        let Some(announced) = Retirement::parse_announcement(receipt.transfer.to_ref().get_memo())
+        self.summary.announcement = Some((self.network_number, receipt.certified.header.height));
+        let announced = Retirement::parse_announcement(receipt.transfer.to_ref().get_memo());
+        let Some(Retirement {
+            cutover,
+            successor: Some(successor),
+        }) = announced
         else {
             return;
         };
-        let (key, previous) = (self.account.sender, self.summary.retirement);
-        match self.set_retirement(announced) {
-            Err(error) => tracing::error!(
-                "{error}, but the log announces another cutover, so two keys may pay its references"
-            ),
-            Ok(()) if previous != Some(announced) => tracing::warn!(
-                "the log announces that key {key} is replaced at {}, so its key file here is outdated",
-                announced.cutover
-            ),
-            Ok(()) => {}
+        if self.summary.retirement != announced {
+            tracing::warn!(
+                "the log announces that key {successor} replaces key {} at {cutover}, which this copy of its key file does not say",
+                self.account.sender
+            );
         }
-        self.summary.announcement = Some((self.network_number, receipt.certified.header.height));
+        let earliest = self.summary.announced_cutover.get_or_insert(cutover);
+        *earliest = cutover.min(*earliest);
     }
 
     pub fn set_retirement(&mut self, retirement: Retirement) -> Result<()> {

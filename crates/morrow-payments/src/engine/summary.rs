@@ -11,7 +11,7 @@ use morrow_types::{Height, LogHeader};
 use rangemap::{RangeMap, RangeSet};
 
 use super::errors::UnconfirmedCursor;
-use super::trust::StoredTrust;
+use super::trust::{GenerationStart, StoredTrust};
 use crate::Timestamp;
 use crate::id::Tag;
 use crate::rotation::{LateTransfers, Retirement};
@@ -64,8 +64,15 @@ pub struct Summary {
     pub late_transfers: LateTransfers,
     /// Set in a backup until it sends a row of a file. Its original may have rows in flight.
     pub is_backup: bool,
+    /// The inode and the creation time of the file that has stored this summary. A copy has others.
+    pub file_identity: Option<(u64, u64)>,
     /// The number of the network and the height at which the log has announced the key's cutover.
     pub announcement: Option<(u32, Height)>,
+    /// The earliest announced cutover. It only stops payments, so a thief cannot keep the key from being replaced.
+    pub announced_cutover: Option<Timestamp>,
+    /// The generations that have replaced a sibling which the file had entered. Each has its network's number,
+    /// and the first height of either of the two.
+    pub replacing_generations: Vec<(u32, GenerationStart)>,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
@@ -241,7 +248,10 @@ impl Summary {
             unchecked_receipt_rows: 0..0,
             late_transfers: LateTransfers::None,
             is_backup: false,
+            file_identity: None,
             announcement: None,
+            announced_cutover: None,
+            replacing_generations: Vec::new(),
             unfinished_rows: RangeMap::new(),
             retirement: None,
             tag_key_fingerprint: None,

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
-use morrow_types::{Height, LogVerifier, TrustRow};
+use morrow_types::{Height, LogVerifier, TrustRow, TrustTable};
 
 use super::Engine;
 use super::errors::OtherGeneration;
@@ -19,7 +19,7 @@ pub struct StoredTrust {
 }
 
 /// The first block of a generation. Any earlier block from that height on is withdrawn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct GenerationStart {
     pub height: Height,
@@ -58,6 +58,7 @@ impl Engine {
                 .rfind(|it| it.height == height);
             let kept_end_ms = gap.map(|it| it.times_ms.start);
             self.list_attempts_as_lost(kept_end_ms)?;
+            self.record_replaced_generation(&rows, &table, height);
             let new_rows = table
                 .get_later_rows()
                 .iter()
@@ -77,17 +78,61 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns the starts of the generations after the first that the file has entered, ascending.
+    /// Notes if `table` lacks a generation of the file's `rows`. The two differ from `height` on.
+    fn record_replaced_generation(
+        &mut self,
+        rows: &[TrustRow],
+        table: &TrustTable,
+        height: Height,
+    ) {
+        let has_generation = |rows: &[TrustRow], row: &TrustRow| {
+            row.generation == self.account.network.id
+                || rows.iter().any(|it| it.generation == row.generation)
+        };
+        let new_rows = table.get_later_rows();
+        let replaced = rows.iter().find(|it| !has_generation(new_rows, it));
+        let replacing = new_rows.iter().find(|it| !has_generation(rows, it));
+        if let Some((replaced, replacing)) = replaced.zip(replacing) {
+            let summary = &mut self.summary;
+            summary.has_forgotten_losses |= summary.forgotten_before_ms > replaced.min_timestamp_ms;
+            let start = GenerationStart {
+                height,
+                timestamp_ms: replacing.min_timestamp_ms,
+            };
+            summary
+                .replacing_generations
+                .push((self.network_number, start));
+        }
+    }
+
+    /// Iterates over the generations that have replaced a sibling which the file had entered.
+    pub(super) fn iter_replacing_generations(&self) -> impl Iterator<Item = GenerationStart> {
+        let generations = self.summary.replacing_generations.iter();
+        generations
+            .filter(|it| it.0 == self.network_number)
+            .map(|it| it.1)
+    }
+
+    /// Returns the starts of the generations after the first that the file has entered, ascending. One that
+    /// has replaced a sibling has also withdrawn all blocks of that.
     pub fn list_generation_starts(&self) -> Vec<GenerationStart> {
         let network = self.get_network(self.network_number);
         let generations = (network.trust.rows).chunk_by(|a, b| a.generation == b.generation);
         let first_rows = generations.map(|rows| &rows[0]);
-        (first_rows.filter(|row| row.generation != network.id))
+        let mut starts: Vec<_> = (first_rows.filter(|row| row.generation != network.id))
             .map(|row| GenerationStart {
                 height: row.first_height,
                 timestamp_ms: row.min_timestamp_ms,
             })
-            .collect()
+            .collect();
+        for replacing in self.iter_replacing_generations() {
+            if let Some(start) =
+                (starts.iter_mut()).find(|it| it.timestamp_ms >= replacing.timestamp_ms)
+            {
+                start.height = start.height.min(replacing.height);
+            }
+        }
+        starts
     }
 
     /// Returns whether the file is in the generation of the account's genesis.

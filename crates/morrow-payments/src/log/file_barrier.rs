@@ -42,7 +42,7 @@ impl LogReader {
     pub async fn wait_for_other_copies(&self) -> Result<()> {
         let end = self.state_file.get_slot_end().await?;
         tracing::warn!(
-            "the state file is a backup, so its first file waits until {end} for the payments that the original may have in flight"
+            "the state file is a backup or a copy, so its first file waits until {end} for the payments that the original may have in flight"
         );
         let has_ended = |progress: &Progress| progress.get_block_time() >= end;
         (self

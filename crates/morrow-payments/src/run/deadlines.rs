@@ -1,14 +1,18 @@
 //! Sends an order with a deadline only to a network that is proven to enforce it.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
-use futures::stream::{self, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_client::Client;
 use morrow_types::{ClockState, Height, hash_lane_indexes};
+use tokio::time::sleep;
 
 use super::{Pass, PaymentRun};
 use crate::{PaymentStatus, PolicyViolation, UnknownResult};
 
-const MAX_CONCURRENT_REQUESTS: usize = 3;
+const FIRST_ROUND_SIZE: usize = 3;
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 
 impl PaymentRun<'_> {
     /// Gives a status to each open order with a deadline, unless a block proves their enforcement.
@@ -49,18 +53,52 @@ impl PaymentRun<'_> {
 async fn enforces_deadlines(client: &Client, height: Height) -> Result<bool> {
     let (network, mut requests) = (client.get_network(), Vec::new());
     for connector in client.get_connectors() {
-        requests.push(connector.fetch_first_chunk(Some(height), network, client.get_verifier()));
+        requests.push(async move {
+            let chunk = connector.fetch_first_chunk(Some(height), network, client.get_verifier());
+            (chunk.await.ok())
+                .filter(|it| {
+                    hash_lane_indexes(&it.lane_indexes) == it.certified.header.lanes_digest
+                })
+                .map(|it| ClockState::decode(network, &it.lane_indexes).enforces_deadlines)
+        });
     }
-    let (mut results, mut is_enforced) = (
-        stream::iter(requests).buffer_unordered(MAX_CONCURRENT_REQUESTS),
-        None,
-    );
-    while is_enforced.is_none()
-        && let Some(result) = results.next().await
-    {
-        is_enforced = (result.ok())
-            .filter(|it| hash_lane_indexes(&it.lane_indexes) == it.certified.header.lanes_digest)
-            .map(|it| ClockState::decode(network, &it.lane_indexes).enforces_deadlines);
+    (find_first_answer(requests).await)
+        .context("no validator has shown whether the network enforces deadlines")
+}
+
+/// Each round doubles the number of started `requests`, so silent nodes delay the answer by few rounds.
+async fn find_first_answer<T>(requests: Vec<impl Future<Output = Option<T>>>) -> Option<T> {
+    let mut results = FuturesUnordered::new();
+    for (index, request) in requests.into_iter().enumerate() {
+        results.push(async move {
+            sleep(ROUND_INTERVAL * (index / FIRST_ROUND_SIZE + 1).ilog2()).await;
+            request.await
+        });
     }
-    is_enforced.context("no validator has shown whether the network enforces deadlines")
+    while let Some(result) = results.next().await {
+        if result.is_some() {
+            return result;
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_third_of_the_nodes_delays_the_answer_by_at_most_a_second() {
+        let requests = (0..150).map(|index| async move {
+            if index < 49 {
+                sleep(Duration::from_secs(5)).await;
+            }
+            (index >= 49).then_some(index)
+        });
+        let started_at = Instant::now();
+        assert!(find_first_answer(requests.collect()).await.is_some());
+        assert!(started_at.elapsed() <= Duration::from_secs(1));
+    }
 }

@@ -306,6 +306,25 @@ mod tests {
         assert_eq!(query.await.unwrap(), 2);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn payer_of_a_reload_waits_for_the_payments_of_the_previous_one() {
+        let (payer, _listener, _directory) = create_payer();
+        let mut run = payer.create_run([create_order("a")].into());
+        run.statuses[0] = Some(PaymentStatus::Paid {
+            settlement: crate::Settlement {
+                sender: payer.get_state_file().get_sender(),
+                id: TransferId::new(1, &[0; 10]),
+                height: morrow_types::Height(5),
+                sequence: 1,
+            },
+            is_recorded: false,
+        });
+        payer.raise_paid_height(&run);
+        let (client, state_file) = (payer.get_client().clone(), payer.get_state_file().clone());
+        let reloaded = Payer::new(client, state_file, PayerConfig::default());
+        assert!(reloaded.read_past_payments().await.is_err());
+    }
+
     #[tokio::test]
     async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {
         let (payer, _listener, _directory) = create_payer();

@@ -11,11 +11,13 @@ use morrow_types::{
 
 use crate::account::LogGap;
 
+#[derive(Clone)]
 pub struct Block {
     pub header: LogHeader,
     pub receipts: Vec<Receipt>,
 }
 
+#[derive(Clone)]
 pub struct Validators {
     pub network: Network,
     pub verifier: Arc<LogVerifier>,

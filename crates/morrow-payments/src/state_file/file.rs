@@ -4,9 +4,10 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -56,6 +57,8 @@ pub struct Database {
     attempt_logs: AttemptLogs,
     network_marker: NetworkMarker,
     lock_file: LockFile,
+    /// See [`Summary::file_identity`].
+    pub identity: (u64, u64),
 }
 
 struct SyncOnDrop(File);
@@ -160,6 +163,13 @@ impl Database {
                 lock_file.clear_stamps()?;
             }
         }
+        let metadata = claim.get_descriptor().metadata()?;
+        // Some file systems store no creation time.
+        let created = (metadata.created().ok()).and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let identity = (
+            metadata.ino(),
+            created.map_or(0, |it| it.as_millis() as u64),
+        );
         let attempt_logs = AttemptLogs::new(&real_path, Arc::new(claim));
         let mut file = Self {
             session: Arc::new(Mutex::new(Session::open(
@@ -171,6 +181,7 @@ impl Database {
             attempt_logs: attempt_logs.clone(),
             network_marker: NetworkMarker::read_file(&real_path, account.sender)?,
             lock_file,
+            identity,
         };
         let marked_id =
             (file.network_marker.get_network_id()).filter(|it| *it != account.network.id);
@@ -184,6 +195,7 @@ impl Database {
             let migrated_paths = file.run_transaction(|engine| {
                 engine.summary.is_backup |=
                     is_first_open && engine.summary.current_network.is_some();
+                engine.summary.file_identity.get_or_insert(identity);
                 if is_adopted {
                     engine.adopt_network();
                 } else if let (None, Some(id)) = (engine.summary.current_network, marked_id) {

@@ -48,6 +48,7 @@ pub struct StateFile {
     pub(crate) account: Arc<Account>,
     threads: Arc<Threads>,
     attempt_logs: AttemptLogs,
+    identity: (u64, u64),
 }
 
 /// Why the lists of a state file can lack a reference.
@@ -86,6 +87,7 @@ impl StateFile {
         Ok(Self {
             account,
             attempt_logs: file.get_attempt_logs(),
+            identity: file.identity,
             threads: Threads::spawn(file, description)?.into(),
         })
     }
@@ -191,7 +193,8 @@ impl StateFile {
     }
 
     /// Like [`Self::synchronize_trust`], and must precede it. It also keeps the reference window from
-    /// counting the time that each generation of `genesis` has withdrawn.
+    /// counting the time that each generation of `genesis` has withdrawn. On a production network, it marks
+    /// a copied file as a backup.
     pub async fn synchronize_genesis(&self, genesis: &Genesis) -> Result<()> {
         let gaps = genesis.generations.iter().map(|signed| {
             let kept = signed.generation.get_kept_header();
@@ -202,6 +205,15 @@ impl StateFile {
             }
         });
         self.account.set_log_gaps(gaps.collect());
+        let identity = Some(self.identity);
+        let is_copy = move |engine: &mut Engine| Ok(engine.summary.file_identity != identity);
+        if genesis.is_production() && self.query(is_copy).await? {
+            let mark = self.execute(move |engine| {
+                (engine.summary.is_backup, engine.summary.file_identity) = (true, identity);
+                Ok(())
+            });
+            mark.await?;
+        }
         self.synchronize_trust(genesis.create_verifier()?.into())
             .await
     }

@@ -32,6 +32,11 @@ impl StateFile {
             if let Some(condition) = engine.find_blocking_condition()? {
                 return Ok(Err(anyhow!(condition)));
             }
+            if let Some(cutover) = engine.summary.announced_cutover {
+                tracing::warn!(
+                    "the log already announces a cutover at {cutover}. Unless a thief has sent that, the key has another successor, and only one of the two may be used"
+                );
+            }
             let cursor = Timestamp(engine.get_cursor().timestamp_ms);
             let retirement = Retirement::new(engine.account.schedule, earliest, cursor);
             Ok(engine

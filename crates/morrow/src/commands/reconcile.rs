@@ -1,18 +1,18 @@
 //! `morrow reconcile`.
 
 use std::collections::{BTreeSet, HashSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use morrow_client::{Client, ClientConfig};
+use morrow_client::{ChainError, Client, ClientConfig, VerifiedBlock};
 use morrow_crypto::Digest;
 use morrow_payments::{
     AccountName, GenerationStart, LogImport, LogSpan, LostPayment, Omissions, Payer, PayerConfig,
     Reference, StateFile, Timestamp,
 };
-use morrow_types::{Height, LogVerifier, TransferId};
+use morrow_types::{Height, LogVerifier, ProofError, TransferId};
 use serde_json::json;
 
 use crate::client::account::AccountArguments;
@@ -273,7 +273,7 @@ async fn import_archives(
         let mut archive = ArchiveFile::open(path, *state_file.get_network(), verifier.clone())?;
         // The file must have the archive's keys before any payment that they certify.
         state_file.synchronize_trust(verifier.clone()).await?;
-        while let Some(block) = archive.read_block()? {
+        while let Some(block) = read_kept_block(&mut archive, path)? {
             import.add_block(&block).await?;
         }
         import.commit().await?;
@@ -291,6 +291,22 @@ async fn import_archives(
         previous_span = Some(span);
     }
     Ok(())
+}
+
+/// An archive from before a generation ends at its last kept block.
+fn read_kept_block(archive: &mut ArchiveFile, path: &Path) -> Result<Option<VerifiedBlock>> {
+    archive
+        .read_block()
+        .or_else(|error| match error.downcast_ref() {
+            Some(ChainError::Proof(ProofError::Withdrawn(height))) if archive.span.is_some() => {
+                tracing::warn!(
+                    "{} is read only below the withdrawn block {height}",
+                    path.display()
+                );
+                Ok(None)
+            }
+            _ => Err(error),
+        })
 }
 
 /// In `state_files`, each key comes before its predecessors.

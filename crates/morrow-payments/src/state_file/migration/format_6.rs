@@ -46,7 +46,10 @@ pub fn migrate_format_6(connection: &Connection, account: &Account) -> Result<()
         first_row_id..next_row_id,
         new.late_transfers,
         new.is_backup,
+        new.file_identity,
         new.announcement,
+        new.announced_cutover,
+        new.replacing_generations,
     );
     write_root(connection, &[&encode(&(prefix, added)), rest].concat())?;
     create_missing_tables(connection)?;

@@ -244,3 +244,22 @@ fn backup_is_recognized_after_a_failed_first_open() {
     assert!(restored.run_transaction(|it| std::mem::take(&mut it.summary.is_backup)));
     assert!(!restored.run_transaction(|it| it.summary.is_backup));
 }
+
+#[tokio::test]
+async fn copy_of_a_closed_file_counts_as_a_backup_on_a_production_network() {
+    let (fixture, copy) = (Fixture::load(4), Fixture::load(4));
+    let mut genesis = Genesis::load(&fixture.path.with_file_name("genesis.json"))
+        .unwrap()
+        .0;
+    genesis.key_origin = morrow_types::KeyOrigin::Ceremony;
+    genesis.validators[0].name = "bank".to_owned();
+    drop(fixture.open_state_file().unwrap());
+    fs::copy(&fixture.path, &copy.path).unwrap();
+    for (files, expected) in [(&fixture, false), (&copy, true), (&copy, false)] {
+        let state_file =
+            StateFile::open(&files.path, &files.key, &genesis.to_network(), true).unwrap();
+        state_file.synchronize_genesis(&genesis).await.unwrap();
+        let job = state_file.execute(|it| Ok(std::mem::take(&mut it.summary.is_backup)));
+        assert_eq!(job.await.unwrap(), expected);
+    }
+}

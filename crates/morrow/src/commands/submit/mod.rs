@@ -13,6 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use morrow_client::{Client, ClientConfig};
 use morrow_payments::{
     NextAction, Order, Origin, Payer, PayerConfig, PaymentStatus, Reference, StoredReceipts,
+    Timestamp,
 };
 use payment_file::FileArguments;
 use repeats::{AllowedRepeats, format_account_value};
@@ -46,6 +47,11 @@ pub struct Arguments {
     /// ACCOUNT:REFERENCE. The flag can be repeated
     #[arg(long, value_name = "REFERENCE", conflicts_with = "id")]
     allow_repeat: Vec<String>,
+    /// When the file or the request was first made, such as 2027-01-08T09:30:00Z. Pass the same time to
+    /// every rerun, also after an edit: it tells a file's payments from those of earlier files. One transfer
+    /// needs it only with a reference window
+    #[arg(long, value_name = "TIME", conflicts_with = "id")]
+    created: Option<Timestamp>,
     /// Print JSON, one line for each transfer
     #[arg(long)]
     json: bool,
@@ -68,9 +74,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 impl Arguments {
     async fn submit_file(&self, path: &Path, key: AccountKey) -> Result<()> {
+        let created = self.created.context("--created is required")?;
         let file = self
             .file
-            .open_file(path, AllowedRepeats::new(&self.allow_repeat))?;
+            .open_file(path, created, AllowedRepeats::new(&self.allow_repeat))?;
         // State files of format version 1 are beside their CSV file.
         let sibling_path = path.with_added_extension("state");
         ensure!(
@@ -111,7 +118,7 @@ impl Arguments {
                 is_repeat_allowed: AllowedRepeats::new(&self.allow_repeat).match_reference(&reference)?,
                 reference,
                 payment,
-                origin: Origin::Program,
+                origin: (self.created).map_or(Origin::Program, |created| Origin::Request { created }),
             };
             self.run_with_payer(client, &key, async |payer| {
                 transfer.pay_order(payer, order, self.json).await

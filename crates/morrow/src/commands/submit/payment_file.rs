@@ -27,10 +27,6 @@ pub struct FileArguments {
     /// decimal_amount, in whole units, can replace amount. A master key needs the column account
     #[arg(long, value_name = "FILE", group = "identity", requires = "created")]
     pub file: Option<PathBuf>,
-    /// When the file was first made, such as 2027-01-08T09:30:00Z. Pass the same time to every rerun,
-    /// also after an edit: it tells this file's payments from those of earlier files
-    #[arg(long, value_name = "TIME", requires = "file")]
-    created: Option<Timestamp>,
     /// Refuse the file unless it has this many rows
     #[arg(long, value_name = "N", requires = "file")]
     expected_count: Option<usize>,
@@ -79,8 +75,12 @@ impl Iterator for OrderFile {
 
 impl FileArguments {
     /// It waits for the first chunk, so that most errors are reported without a network.
-    pub fn open_file(&self, path: &Path, allowed_repeats: AllowedRepeats) -> Result<OrderFile> {
-        let created = self.created.context("--created is required")?;
+    pub fn open_file(
+        &self,
+        path: &Path,
+        created: Timestamp,
+        allowed_repeats: AllowedRepeats,
+    ) -> Result<OrderFile> {
         let (arguments, path) = (self.clone(), path.to_owned());
         let (sender, parts) = mpsc::channel();
         // The receiver is gone only if the command has failed.

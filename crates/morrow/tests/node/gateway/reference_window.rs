@@ -38,7 +38,9 @@ fn window_requires_a_recent_creation_time_from_every_process() {
     ] {
         assert_failure(&network.run_client(&line), 1, "before the reference window");
     }
-    account.assert_paid(&network, [1]);
+    let created = format!(" --created {}", Timestamp(now_ms));
+    network.run_json(&(account.format_single("r3", 3) + &created));
+    account.assert_paid(&network, [1, 3]);
 }
 
 #[test]

@@ -226,7 +226,7 @@ fn outdated_copy_repeats_no_payment_of_the_successor() {
     let network = TestNetwork::start(&SHORT_LIFETIME);
     let [old, new] = replace_key_without_its_copy(&network);
     network.run_json(&new.format_command("reconcile", ""));
-    network.run_json(&(new.format_single("r1", 1) + " --dry-run"));
+    network.run_json(&(new.write_rows(&network, [1]) + " --dry-run"));
     assert_eq!(count_announcements(&network), 0);
     for amount in 1..=2 {
         network.run_json(&new.format_single(&format!("r{amount}"), amount));
@@ -253,7 +253,7 @@ fn idle_gateway_of_a_master_key_announces_the_cutover_before_it() {
     network.run_json(&(command + " --account a"));
     let keygen = format!("keygen --output other.key --accounts {flags}");
     let output = network.run_client(&keygen.replace("old.key", "copy.key"));
-    assert_failure(&output, 1, "already has the successor");
+    assert_failure(&output, 0, "already announces a cutover");
 }
 
 /// `--id` stands for each program that reads no announcement, such as a gateway of an earlier release.

@@ -119,6 +119,29 @@ pub fn restore_backups(network: &mut TestNetwork) {
 }
 
 #[test]
+fn archive_from_before_a_generation_supplies_its_kept_payments() {
+    let mut network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    let backup = account.read_state();
+    let height = network.run_json(&account.format_single("r1", 1))[0]["height"].take();
+    (0..VALIDATOR_COUNT).for_each(|it| _ = network.read_blocks(it, height.as_u64().unwrap() + 1));
+    for index in 0..VALIDATOR_COUNT {
+        network.stop_validator(index, Signal::TERM);
+    }
+    network.run_script("for path in validator-*; do cp -a $path/data $path/backup; done");
+    network.start_validators(0..VALIDATOR_COUNT);
+    let height = network.run_json(&account.format_single("r2", 2))[0]["height"].take();
+    network.read_blocks(0, height.as_u64().unwrap());
+    network.run_json(
+        "archive export --data-directory validator-0/data --genesis genesis.json --output archive",
+    );
+    restore_backups(&mut network);
+    account.restore_state(&backup);
+    let summary = network.run_json(&account.format_command("reconcile", "--archive archive"));
+    assert_eq!(summary[0]["paid_count"], 1);
+}
+
+#[test]
 fn repeat_of_a_lost_payment_is_refused() {
     let mut network = start_with_unused_copies();
     let [early, late] = ["early", "late"].map(|name| Account::generate(&network, name));

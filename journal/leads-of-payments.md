@@ -1,0 +1,36 @@
+# The leads about payments
+
+Models noted these while they tested releases 0.4.0 to 0.5.1.
+
+## Real, and fixed
+
+| Lead | Entry |
+|---|---|
+| A crash during the first open of a backup loses its mark. | [crash-forgets-backup-mark](bugs/crash-forgets-backup-mark.md) |
+| A restore deletes the surviving attempt logs. | [restore-deletes-attempt-logs](bugs/restore-deletes-attempt-logs.md) |
+| The unpaid second use of a reference leaves the list of losses. | [repeated-loss-gets-other-receipt](bugs/repeated-loss-gets-other-receipt.md) |
+| `--ignore-unknown-ids` turns off a token's guard. | [ignored-id-disables-token-guard](bugs/ignored-id-disables-token-guard.md) |
+| A file whose signing spans four slots fails. | [slow-token-exhausts-attempts](bugs/slow-token-exhausts-attempts.md) |
+| A PIN file with a byte order mark costs a login attempt. | [pin-file-with-byte-order-mark](bugs/pin-file-with-byte-order-mark.md) |
+| Three silent nodes block payments with deadlines. | [silent-nodes-block-deadlines](bugs/silent-nodes-block-deadlines.md) |
+| `submit --reference` cannot pay with a window. | [window-refuses-single-submit](bugs/window-refuses-single-submit.md) |
+| A SIGTERM after a reload skips the last read. | [reload-skips-final-read](bugs/reload-skips-final-read.md) |
+| An archive with a withdrawn tail fails `reconcile`. | [withdrawn-tail-fails-reconcile](bugs/withdrawn-tail-fails-reconcile.md) |
+| The manual's backup command works only once. | It now replaces the previous backup. |
+| An idle master key needs `--skip-pruned` more than once. | The manual was wrong. |
+
+## Refuted
+
+| Lead | Evidence |
+|---|---|
+| The long run of the simulation predates deadlines. | Both workloads passed 10,000 seeds with them. |
+| Morrow's own Ed25519 signer may reveal a key. | By reading only. A nonce depends on a secret prefix and the whole message, which has the sender, so neither two accounts nor a wrong cached key can share one. The test's 512 comparisons with the library use the same scalar and point arithmetic. |
+| An attempt in a backup from before the first gateway gets no stored receipt. | By reading, the gateway [fetches it](bugs/gateway-omits-earlier-receipts.md) at its start. |
+| A stale node's abandoned header refuses a good state file. | By reading, only headers that the trust table accepts are compared, so it takes an undeclared rollback. |
+| A gateway that is behind rejects what another deadline has paid. | By reading, the rejection says that it is final only for its own deadline, and no block can contradict that. |
+| A lookup says `pending` after the deadline. | By reading, a lookup has no deadline, and a request with a later one can share the attempt until the slot ends. |
+
+## Not tried
+
+- A gateway of release 0.5.0 or earlier without a window ignores the second payment of a reference that another copy's window has forgotten. If it gets a window later, a retry may be paid again.
+- After a restore for release 0.3.0 beside a later lock file, the next conversion may set that release's write-ahead log aside.
