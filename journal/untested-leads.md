@@ -6,7 +6,6 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 |---|---|
 | Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. The unit's `PrivateDevices` may hide a TPM from the sealing command. |
 | Recovery | In a move without a flag after an earlier recovery, a finalization without a receipt that at most f validators hold may lack witnesses, so that its holders exit. A validator that lags beyond the retention period needs 16 refusals before it skips, which may explain one stall of 5.3 s of a bare quorum. |
-| Payments | An attempt that is pending in a backup from before the first gateway may get no stored receipt. A stale node's abandoned header may make a good state file refused. A SIGTERM just after a reload may skip the gateway's last read of the log. |
 | Clients | With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
 | Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. |
 | Latency | On an overloaded machine, builds without link-time optimization had up to five times the median of 0.3.0. On an idle one, equal builds were equal. |
@@ -43,12 +42,6 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 
 | Area | Lead |
 |---|---|
-| Payments | A crash during the first open of a backup loses the mark that makes its first file wait. |
-| Payments | A restore deletes the surviving attempt logs without importing them. |
-| Payments | The conflicting second use of a reused reference leaves `lost_payments` although it is unpaid. |
-| Payments | `--ignore-unknown-ids` turns off a token's guard against unknown ids for good. |
-| Payments | A file whose signing spans four slots fails with "not ordered in 4 attempts". Seen once, with short slots. |
-| Payments | A PIN file with a byte order mark may cost a login attempt. |
 | Archive | `archive receipt` derives `absent` from unverified lane indexes. |
 | Archive | `archive upload` and the restore in `recover prepare` do not check that a handover's links are complete. |
 | Archive | An unreadable `damage` object fails every poll. |
