@@ -273,7 +273,7 @@ async fn import_archives(
         let mut archive = ArchiveFile::open(path, *state_file.get_network(), verifier.clone())?;
         // The file must have the archive's keys before any payment that they certify.
         state_file.synchronize_trust(verifier.clone()).await?;
-        while let Some(block) = read_kept_block(&mut archive, path)? {
+        while let Some(block) = read_kept_block(&mut archive, path, verifier)? {
             import.add_block(&block).await?;
         }
         import.commit().await?;
@@ -294,19 +294,29 @@ async fn import_archives(
 }
 
 /// An archive from before a generation ends at its last kept block.
-fn read_kept_block(archive: &mut ArchiveFile, path: &Path) -> Result<Option<VerifiedBlock>> {
-    archive
-        .read_block()
-        .or_else(|error| match error.downcast_ref() {
-            Some(ChainError::Proof(ProofError::Withdrawn(height))) if archive.span.is_some() => {
-                tracing::warn!(
-                    "{} is read only below the withdrawn block {height}",
-                    path.display()
-                );
-                Ok(None)
-            }
-            _ => Err(error),
-        })
+fn read_kept_block(
+    archive: &mut ArchiveFile,
+    path: &Path,
+    verifier: &LogVerifier,
+) -> Result<Option<VerifiedBlock>> {
+    archive.read_block().or_else(|error| {
+        let (Some(ChainError::Proof(cause)), Some(span)) = (error.downcast_ref(), &archive.span)
+        else {
+            return Err(error);
+        };
+        let (table, height) = (verifier.get_table(), span.last.height.plus(1));
+        // The certificate of a block at a later generation's height is invalid there.
+        let is_replaced =
+            table.get_row(height).generation != table.get_row(span.last.height).generation;
+        if !(is_replaced || matches!(cause, ProofError::Withdrawn(_))) {
+            return Err(error);
+        }
+        tracing::warn!(
+            "{} is read only below block {height}, which a generation has withdrawn",
+            path.display()
+        );
+        Ok(None)
+    })
 }
 
 /// In `state_files`, each key comes before its predecessors.
