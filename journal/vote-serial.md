@@ -41,6 +41,4 @@ In one run of the case `degradations` of `.ci/check-faults`, blocks took up to t
 
 ## What remains
 
-A rollback of both directories, or an id directory that is emptied at each start, hides a restore of the data. An absent record must be accepted, because a key backup from before the first vote has none.
-A start refuses an id directory in memory, which is the common case of the second, and warns of any other that is empty.
-Counting an empty one as lost state would turn a shared power cut of such validators into a halt that needs a generation.
+A rollback of both directories hides a restore of the data. An id directory without any record at first only caused a warning, and now [counts as lost state](bugs/read-only-key-directory-votes-twice.md#an-id-directory-that-is-emptied-at-each-start).

@@ -22,10 +22,20 @@ A setting that accepts the risk would keep the fault. Exiting after a later fail
 
 A validator with read-only keys needs `id_directory` before its upgrade.
 
-## Open
+## An id directory that is emptied at each start
 
-An id directory that is on a disk, but is emptied at each start, only causes a warning. A snapshot or an earlier volume of the data then goes unnoticed, and the validator can vote twice. A copy of the files is still detected by its creation time.
+The first fix only warned of it, because a key backup from before the first vote looks the same. But both ids precede the first vote serial, so a log with a serial beside no id shows that the id directory has lost its record.
+That log now counts as lost. An old id in the key directory is not inherited then, or it would hide every emptying.
+
+| Option | Why not |
+|---|---|
+| Mark the log as lost on the disk | After a shared power cut, more than f id volumes can be mounted late. The network would then need a generation. |
+| Refuse to start | One validator with a restored key backup would need an operator, although it can recover by itself. |
+| **Ignore the vote floor in memory, and void it on the disk before the first new floor or vote** | Chosen. A prepared member and the steps of `morrow recover` void it at once, because its nonce would outlive the floor. |
+
+A restore of such a key backup now costs one recovery. If more than f do that together, their operators delete `directory-id` in the data directories, or start a generation.
+A log without a serial, which 0.5.0 wrote beside read-only keys, is still accepted. So is an id directory that returns with an old record, which is a restore of both directories.
 
 ## Test
 
-`read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade` and `votes_are_withheld_while_the_id_directory_is_unavailable` in `crates/morrow/tests/node/startup.rs`. The first replaces a test that required such a validator to vote. The expected failure `known_issue_restored_data_directory_is_lost_state_with_an_emptied_id_directory` shows what stays open.
+`read_only_key_directory_needs_an_id_directory_to_vote_or_upgrade` and `votes_are_withheld_while_the_id_directory_is_unavailable` in `crates/morrow/tests/node/startup.rs`. The first replaces a test that required such a validator to vote. `restored_data_directory_is_lost_state_with_an_emptied_id_directory` and `id_directory_that_is_mounted_after_a_start_leaves_the_vote_log_intact` cover the emptied directory.

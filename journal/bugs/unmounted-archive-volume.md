@@ -6,12 +6,15 @@
 
 **Cause.** The guard tested only that the directory existed, and a mount point always does.
 
-**Fix.** The file `archive-directory` in the data directory records that the directory has had objects. Writes then fail while it has no generation's directory. Reads go on, so the loss is reported.
+**First fix.** The file `archive-directory` in the data directory recorded that the directory has had objects. A wipe lost that file, and the node again uploaded below the mount point.
 
-**Rejected.** The key directory may be read-only.
+**Fix.** Writes need positive evidence: a generation's directory, or the file `new-archive`. The node creates that file with a new archive key, and deletes it once there are objects, so that it cannot stay below a later mount point.
+A data directory that records another path permits a new archive too. Reads go on, so a loss is reported.
 
-**Cost.** After a real loss of every object, the operator deletes that file.
+**Rejected.** A second record in the key directory, which may be read-only, and is lost with the machine. Refusing an old key with an empty data directory, without the new file, would stop a node that is wiped before its first upload.
 
-**Open.** A node that has also lost its data directory cannot tell an unmounted volume from a new archive. It uploads below the mount point, and prunes those blocks.
+**Cost.** After a real loss of every object, or with a supplied key and an empty directory, the operator creates `new-archive`.
 
-**Test.** Node `directory_that_has_lost_every_object_is_refused_until_the_marker_is_deleted`. The expected failure `known_issue_unmounted_volume_is_refused_after_a_wipe_of_the_data_directory` shows what stays open.
+**Limit.** A node that has also lost its archive key is a new node, and begins an archive wherever its URL points.
+
+**Test.** Node `directory_that_has_lost_every_object_is_refused_until_it_is_marked_as_new` and `unmounted_volume_is_refused_after_a_wipe_of_the_data_directory`.

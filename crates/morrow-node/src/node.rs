@@ -135,7 +135,7 @@ async fn open_resources(
             &setup.network,
             setup.index,
         )?;
-        let mut opened = storage::open(disk, &setup, archive.as_ref())?;
+        let mut opened = storage::open(disk, &setup, &guard, archive.as_ref())?;
         guard.attach_log(&mut opened.vote_log)?;
         setup.keyring.sync_files(&setup.config_path, &setup.config);
         // On a full volume, the first attempt fails, and opening the directory frees space.

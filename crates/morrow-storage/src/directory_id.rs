@@ -103,7 +103,10 @@ impl DirectoryIds {
         };
         match previous.read_recorded_ids()? {
             Some((previous_id, previous_serial)) => {
-                if previous_id.serial > id.serial {
+                // An old id would make every emptied id directory look current.
+                let is_stale = self.is_record_missing()?
+                    && (self.data.read_id()?).is_some_and(|it| it.serial > previous_id.serial);
+                if previous_id.serial > id.serial && !is_stale {
                     self.keys.write_id(previous_id)?;
                 }
                 if previous_serial > serial {
@@ -118,10 +121,15 @@ impl DirectoryIds {
         }
     }
 
-    /// Returns whether only the data directory has an id, so that no restore of it could be detected.
+    /// Returns whether the id directory has lost its id, so that the vote log may be any earlier one.
+    ///
+    /// Both ids precede the first vote serial. A log without a serial is from a release that voted
+    /// without a writable id directory, or from a crash within the first renewal.
     pub fn is_record_missing(&self) -> Result<bool> {
         let absent = Some(DirectoryId::default());
-        Ok(self.keys.read_id()? == absent && self.data.read_id()? != absent)
+        Ok(self.keys.read_id()? == absent
+            && self.data.read_id()? != absent
+            && read_log_serial(&self.data.directory)? > 0)
     }
 
     /// Returns the id directory's id and [`VoteSerial::read_min_serial`], unless either is damaged.

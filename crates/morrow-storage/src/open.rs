@@ -105,7 +105,9 @@ fn open_directory(
     is_quota_full: bool,
 ) -> Result<Opened> {
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
-    let log = read_vote_log(&directory)?;
+    let stored_log = read_vote_log(&directory)?;
+    let mut log = stored_log.clone();
+    log.retain(|it| !(options.ignores_vote_floor && matches!(it, LogRecord::VoteFloor(_))));
     let evidence = Contents::<Evidence>::read(&directory)?;
     let epochs = Contents::<EpochRecord>::read(&directory)?;
     directory.sync()?;
@@ -158,7 +160,7 @@ fn open_directory(
     let batch_loss_view =
         restore_loss_view(&directory, &log, checkpoint.as_ref(), has_lost_frames)?;
     let data_log = DataLog::resume(store.clone(), replay, lane_indexes, &evidence, &epochs)?;
-    let vote_log = VoteLog::create(directory, log.clone(), options.vote_log_bytes)?;
+    let vote_log = VoteLog::create(directory, stored_log, options.vote_log_bytes)?;
     let reader = BlockReader { store };
     // `missing` reports the damage that this start has found.
     reader.store.get_catalog_mut().unreported_damage.clear();

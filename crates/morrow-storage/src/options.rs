@@ -36,6 +36,8 @@ pub struct Options {
     pub start_check_file_count: u32,
     /// The preallocated size of the vote log, which holds each record twice.
     pub vote_log_bytes: u32,
+    /// Omits the `VoteFloor` from the restored records, as for a lost log, but keeps it in the file.
+    pub ignores_vote_floor: bool,
     /// The limit on the block heads and transfers that readers cache.
     pub cache_bytes: usize,
     /// Whether the driver runs a [`crate::SenderIndexer`]. Retention then prunes only indexed blocks.
@@ -74,6 +76,7 @@ impl Default for Options {
             pruning_interval_ms: u64::MAX,
             start_check_file_count: u32::MAX,
             vote_log_bytes: 2 << 20,
+            ignores_vote_floor: false,
             cache_bytes: 16 << 20,
             has_sender_indexer: false,
             has_salvage: false,

@@ -61,6 +61,7 @@ impl RecoveringMember {
         let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);
         let network = store.genesis.to_network();
         let guard = DirectoryGuard::check_directory(&store.config, disk.clone(), &network, id)?;
+        guard.void_unconfirmed_log()?;
         Ok(Self {
             store,
             id,

@@ -45,6 +45,11 @@ impl ArchiveConfig {
         }
     }
 
+    pub(super) fn needs_new_key(&self) -> Result<bool> {
+        let path = self.key_file.as_ref().filter(|_| self.signer.is_none());
+        Ok(!path.map_or(Ok(true), |it| it.try_exists())?)
+    }
+
     pub(super) fn load_key(
         &self,
         sealing: Option<&SealingConfig>,
@@ -56,7 +61,7 @@ impl ArchiveConfig {
             .key_file
             .as_ref()
             .context("the archive needs a key file or a signer")?;
-        if !path.try_exists()? {
+        if self.needs_new_key()? {
             let text = Zeroizing::new(hex::encode(rand::random::<[u8; 32]>()) + "\n");
             create_sealed_file(path, sealing, Self::SEALING_LABEL, text.as_bytes())?;
         }

@@ -21,7 +21,7 @@ use morrow_types::{Genesis, Height};
 use tokio::sync::SetOnce;
 
 pub use self::config::{ArchiveConfig, ArchiveUrl};
-use self::mount_guard::MountGuard;
+use self::mount_guard::{MountGuard, mark_new_archive};
 pub use self::peer_server::HistoryServer;
 pub use self::peer_source::{HistoryInbox, PeerSources};
 pub use self::remote::RemoteStore;
@@ -50,7 +50,8 @@ pub struct OpenArchive {
 }
 
 impl OpenArchive {
-    /// Creates the key file if it is missing. It sends no request, so an absent store delays no start.
+    /// Creates the key file if it is missing, and then marks a directory as a new archive. It sends no
+    /// request, so an absent store delays no start.
     pub fn open(
         config: &ArchiveConfig,
         genesis: &Genesis,
@@ -66,14 +67,20 @@ impl OpenArchive {
         sealing: Option<&SealingConfig>,
         data_directory: &Path,
     ) -> Result<Self> {
-        let store = RemoteStore::new(&config.url)?.with_mount_guard(data_directory);
+        let guard = (config.url.to_directory()).map(|it| MountGuard::new(it, data_directory));
+        if let Some(guard) = &guard
+            && config.needs_new_key()?
+        {
+            guard.record_new_key();
+        }
+        let store = RemoteStore::new(&config.url)?.with_mount_guard(guard);
         Self::from_store(store, config, genesis, sealing)
     }
 
     /// Fails if a `file` archive is empty, although the node of `data_directory` has uploaded to it.
     pub fn check_mount(config: &ArchiveConfig, data_directory: &Path) -> Result<()> {
         let guard = (config.url.to_directory()).map(|it| MountGuard::new(it, data_directory));
-        Ok(guard.map_or(Ok(()), |it| it.check_directory())?)
+        Ok(guard.map_or(Ok(()), |it| it.check_recorded_upload())?)
     }
 
     fn from_store(
@@ -82,6 +89,11 @@ impl OpenArchive {
         genesis: &Genesis,
         sealing: Option<&SealingConfig>,
     ) -> Result<Self> {
+        if let Some(directory) = config.url.to_directory()
+            && config.needs_new_key()?
+        {
+            mark_new_archive(&directory);
+        }
         let ((signer, key), store) = (config.load_key(sealing)?, Arc::new(store));
         let first_height = config.first_height.map_or(1, u64::from);
         let options = ArchiveOptions {

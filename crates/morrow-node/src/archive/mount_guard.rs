@@ -1,19 +1,39 @@
 //! Keeps a node from starting a second archive below the mount point of an unmounted volume.
+//!
+//! An empty directory proves nothing, and the data directory can be lost with what it has recorded.
+//! So an archive begins only in a directory that has the file [`NEW_ARCHIVE_NAME`].
 
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use morrow_crypto::Digest;
-use morrow_keys::create_file_atomically;
+use morrow_keys::{create_file_atomically, sync_path};
 
 /// The file in the data directory with the path of the archive that this node has uploaded to.
+/// It is empty while the archive of a new key has no objects.
 const MARKER_NAME: &str = "archive-directory";
+/// The file in the archive's directory that permits the first upload.
+const NEW_ARCHIVE_NAME: &str = "new-archive";
 
-/// Refuses writes to a directory that has had objects, and now has none.
+/// Refuses writes to a directory without objects, unless the archive is known to be new.
 #[derive(Clone)]
 pub(super) struct MountGuard {
     archive_directory: PathBuf,
     marker_path: PathBuf,
+}
+
+/// Permits the first upload to `directory`, for any data directory.
+pub(super) fn mark_new_archive(directory: &Path) {
+    let path = directory.join(NEW_ARCHIVE_NAME);
+    let create = || {
+        File::create(&path)
+            .map_err(Into::into)
+            .and_then(|_| sync_path(&path))
+    };
+    if let Err(error) = create() {
+        tracing::warn!(%error, "cannot write {}", path.display());
+    }
 }
 
 impl MountGuard {
@@ -24,40 +44,70 @@ impl MountGuard {
         }
     }
 
+    /// Permits the first upload of a new key even if its directory is only created later.
+    pub fn record_new_key(&self) {
+        self.write_marker(Path::new(""));
+    }
+
+    /// Fails if the directory has no objects, although the data directory records an upload to it.
+    pub fn check_recorded_upload(&self) -> io::Result<()> {
+        match self.read_marker()?.as_ref() == Some(&self.archive_directory) {
+            true => self.check_directory(),
+            false => Ok(()),
+        }
+    }
+
     pub fn check_directory(&self) -> io::Result<()> {
-        let (directory, path) = (&self.archive_directory, &self.marker_path);
-        let marked_directory = match std::fs::read_to_string(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            result => Some(PathBuf::from(result?)),
-        };
+        let (directory, marked_directory) = (&self.archive_directory, self.read_marker()?);
         let is_marked = marked_directory.as_ref() == Some(directory);
-        let mut has_generation = false;
+        let (mut has_generation, mut is_new) = (false, false);
         for entry in directory.read_dir()? {
-            has_generation |= (entry?.file_name().to_string_lossy().parse::<Digest>()).is_ok();
+            let name = entry?.file_name();
+            has_generation |= name.to_string_lossy().parse::<Digest>().is_ok();
+            is_new |= name == NEW_ARCHIVE_NAME;
         }
-        if is_marked && !has_generation {
+        let permit_path = directory.join(NEW_ARCHIVE_NAME);
+        if has_generation {
+            if !is_marked {
+                self.write_marker(directory);
+            }
+            // It would stay below the mount point if the objects moved to a volume of their own.
+            if is_new && let Err(error) = fs::remove_file(&permit_path) {
+                tracing::debug!(%error, "cannot delete {}", permit_path.display());
+            }
+        } else if !is_new && (is_marked || marked_directory.is_none()) {
+            let evidence = match is_marked {
+                true => "this node has uploaded to it",
+                false => "the archive key is not new",
+            };
             return Err(io::Error::other(format!(
-                "{} has no objects, although this node has uploaded to it; mount its volume, or delete {} if they are lost",
+                "{} has no objects, although {evidence}; mount its volume, or create the file {} if the archive is new or its objects are lost",
                 directory.display(),
-                path.display()
+                permit_path.display()
             )));
-        }
-        // A full disk can free space only after an upload, so the marker must not prevent one.
-        if !is_marked
-            && has_generation
-            && let Err(error) = self.write_marker(marked_directory.is_some())
-        {
-            tracing::warn!(%error, "cannot write {}", path.display());
         }
         Ok(())
     }
 
-    fn write_marker(&self, is_replacement: bool) -> anyhow::Result<()> {
-        if is_replacement {
-            std::fs::remove_file(&self.marker_path)?;
+    fn read_marker(&self) -> io::Result<Option<PathBuf>> {
+        match fs::read_to_string(&self.marker_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => Ok(Some(result?.into())),
         }
-        let text = self.archive_directory.as_os_str().as_encoded_bytes();
-        create_file_atomically(&self.marker_path, 0o600, |file| Ok(file.write_all(text)?))
+    }
+
+    /// A full disk can free space only after an upload, so a failure must not prevent one.
+    fn write_marker(&self, directory: &Path) {
+        let (path, text) = (&self.marker_path, directory.as_os_str().as_encoded_bytes());
+        let write = || {
+            if path.try_exists()? {
+                fs::remove_file(path)?;
+            }
+            create_file_atomically(path, 0o600, |file| Ok(file.write_all(text)?))
+        };
+        if let Err(error) = write() {
+            tracing::warn!(%error, "cannot write {}", path.display());
+        }
     }
 }
 
@@ -66,39 +116,50 @@ mod tests {
     use super::*;
 
     #[test]
-    fn directory_that_has_lost_every_object_is_refused_until_the_marker_is_deleted() {
+    fn directory_that_has_lost_every_object_is_refused_until_it_is_marked_as_new() {
         let [archive, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let guard = MountGuard::new(archive.path().to_owned(), data.path());
         let generation = archive.path().join(Digest([1; 32]).to_string());
+        mark_new_archive(archive.path());
         guard.check_directory().unwrap();
-        std::fs::create_dir(&generation).unwrap();
+        fs::create_dir(&generation).unwrap();
         guard.check_directory().unwrap();
 
-        std::fs::rename(&generation, archive.path().join("lost+found")).unwrap();
+        fs::rename(&generation, archive.path().join("lost+found")).unwrap();
         let message = guard.check_directory().unwrap_err().to_string();
         assert!(message.contains("mount its volume"), "{message}");
         let other = tempfile::tempdir().unwrap();
         (MountGuard::new(other.path().to_owned(), data.path()).check_directory()).unwrap();
-        std::fs::remove_file(data.path().join(MARKER_NAME)).unwrap();
+        File::create(archive.path().join("new-archive")).unwrap();
         guard.check_directory().unwrap();
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_unmounted_volume_is_refused_after_a_wipe_of_the_data_directory() {
+    fn unmounted_volume_is_refused_after_a_wipe_of_the_data_directory() {
         let [archive, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let check = || MountGuard::new(archive.path().to_owned(), data.path()).check_directory();
         let generation = archive.path().join(Digest([1; 32]).to_string());
-        std::fs::create_dir(&generation).unwrap();
+        fs::create_dir(&generation).unwrap();
         check().unwrap();
-        std::fs::remove_dir(&generation).unwrap();
+        fs::remove_dir(&generation).unwrap();
         check().unwrap_err();
 
-        std::fs::remove_dir_all(data.path()).unwrap();
-        std::fs::create_dir(data.path()).unwrap();
+        fs::remove_dir_all(data.path()).unwrap();
+        fs::create_dir(data.path()).unwrap();
         assert!(
             check().is_err(),
-            "known issue: uploads to the empty mount point are allowed"
+            "uploads to the empty mount point are allowed"
         );
+    }
+
+    #[test]
+    fn new_key_may_upload_to_a_directory_that_is_created_later() {
+        let [parent, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let directory = parent.path().join("history");
+        let guard = MountGuard::new(directory.clone(), data.path());
+        mark_new_archive(&directory);
+        guard.record_new_key();
+        fs::create_dir(&directory).unwrap();
+        guard.check_directory().unwrap();
     }
 }

@@ -100,9 +100,9 @@ impl RemoteStore {
         })
     }
 
-    /// Remembers in `data_directory` that a `file` archive has had objects.
-    pub(super) fn with_mount_guard(mut self, data_directory: &std::path::Path) -> Self {
-        self.mount_guard = (self.directory.clone()).map(|it| MountGuard::new(it, data_directory));
+    /// Makes each write depend on `guard`.
+    pub(super) fn with_mount_guard(mut self, guard: Option<MountGuard>) -> Self {
+        self.mount_guard = guard;
         self
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use morrow_storage::{DirectoryIds, Disk, FileDisk, StorageError, VoteLog, VoteSerial};
-use morrow_types::{LogRecord, MemberId, Network};
+use morrow_types::{GenerationEnd, LogRecord, MemberId, Network};
 use rustix::fs::{Access, access, statfs};
 
 use crate::Config;
@@ -36,6 +36,9 @@ struct State {
     /// A run that never votes outdates nothing. So a volume that was mounted too late stays intact
     /// while the network is down, when no quorum could help its validator to recover.
     has_renewed: AtomicBool,
+    /// Whether the id directory has no record of the vote log. The log then counts as lost, but stays
+    /// intact until this run votes, because the id directory may only be mounted late.
+    is_log_unconfirmed: AtomicBool,
     /// Held during a renewal, which only a run's first vote may wait for.
     renewal_lock: Mutex<()>,
     /// The last one in the open vote log.
@@ -100,6 +103,7 @@ impl DirectoryGuard {
             network: *network,
             member,
             has_renewed: AtomicBool::new(false),
+            is_log_unconfirmed: AtomicBool::new(false),
             renewal_lock: Mutex::default(),
             vote_serial: AtomicU64::new(0),
         }));
@@ -109,12 +113,8 @@ impl DirectoryGuard {
             if config.id_directory.is_some() {
                 ids.inherit_ids(&guard.create_ids(FileDisk::open_read_only(&key_directory)?))?;
             }
-            if ids.is_record_missing()? {
-                tracing::warn!(
-                    id_directory = %guard.0.id_directory.display(),
-                    "the id directory has no record of the earlier votes, so a restored data directory needs --recover. If every start empties it, {REMEDY}"
-                );
-            }
+            let is_unconfirmed = ids.is_record_missing()?;
+            (guard.0.is_log_unconfirmed).store(is_unconfirmed, Ordering::Relaxed);
             ids.void_outdated_votes()
         };
         let path = config.data_directory.display();
@@ -124,11 +124,34 @@ impl DirectoryGuard {
                 id_directory = %guard.0.id_directory.display(),
                 "the data directory is copied or outdated, because the id directory records another id or a later vote; recovering as after lost state"
             );
+        } else if guard.is_log_unconfirmed() {
+            tracing::warn!(
+                id_directory = %guard.0.id_directory.display(),
+                "the id directory has no record of the earlier votes, so the data directory may be outdated; recovering as after lost state. If it is unmounted, mount it and restart. If every start empties it, {REMEDY}"
+            );
+            // The nonce of a prepared member would outlive the floor.
+            let records = VoteLog::read_records(guard.0.disk.clone(), network)?;
+            if GenerationEnd::find_latest(&records).is_some() {
+                guard.void_unconfirmed_log()?;
+            }
         }
         Ok(guard)
     }
 
-    /// Makes every other copy of the data directory and of its vote log outdated. The log must not be open.
+    pub(crate) fn is_log_unconfirmed(&self) -> bool {
+        self.0.is_log_unconfirmed.load(Ordering::Relaxed)
+    }
+
+    /// Marks the vote log as lost if the id directory has no record of it. The log must not be open.
+    pub fn void_unconfirmed_log(&self) -> Result<(), StorageError> {
+        match self.is_log_unconfirmed() {
+            true => VoteLog::mark_lost(self.0.disk.clone()),
+            false => Ok(()),
+        }
+    }
+
+    /// Makes every other copy of the data directory and of its vote log outdated. The log must not be
+    /// open, and [`Self::void_unconfirmed_log`] must precede its first use.
     pub fn renew_id(&self) -> Result<()> {
         (self.renew_directory_id())
             .and_then(|()| self.open_ids()?.renew_serial(read_unix_ms()))
@@ -152,6 +175,12 @@ impl DirectoryGuard {
     ) -> Result<(), StorageError> {
         let state = &*self.0;
         let has_vote = records.iter().any(|it| matches!(it, LogRecord::Vote(_)));
+        let has_floor = (records.iter()).any(|it| matches!(it, LogRecord::VoteFloor(_)));
+        // After the renewal, a start would trust the floor that this run has ignored.
+        if (has_vote || has_floor) && state.is_log_unconfirmed.swap(false, Ordering::Relaxed) {
+            log.append(&LogRecord::VoteFloor(None))?;
+            log.sync()?;
+        }
         if has_vote && !state.has_renewed.load(Ordering::Relaxed) {
             self.retry_until_recorded(|| self.renew_directory_id());
         }

@@ -229,3 +229,22 @@ fn full_key_volume_prevents_no_renewal_in_place_and_no_vote() {
     assert!(is_intact(&data, &keys) && !is_intact(&outdated, &keys));
     commit_vote(&mut open_vote_log(&data), &keys, 41).unwrap();
 }
+
+#[test]
+fn emptied_id_directory_lacks_the_record_even_beside_an_old_key_directory() {
+    let (mut snapshots, keys) = create_vote_history();
+    let (data, old_keys) = (snapshots.pop().unwrap(), create_history().remove(1).1);
+    for (previous, expected) in [
+        (&MemoryDisk::new(), true),
+        (&old_keys, true),
+        (&keys, false),
+    ] {
+        let ids = create_ids(&data, &MemoryDisk::new());
+        ids.inherit_ids(&create_ids(&data, previous)).unwrap();
+        assert_eq!(ids.is_record_missing().unwrap(), expected);
+    }
+    // Release 0.5.0 left such a directory if its keys were read-only.
+    let unnumbered = create_history().pop().unwrap().0;
+    let ids = create_ids(&unnumbered, &MemoryDisk::new());
+    assert!(!ids.is_record_missing().unwrap());
+}

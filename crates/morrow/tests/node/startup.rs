@@ -232,8 +232,7 @@ fn votes_are_withheld_while_the_id_directory_is_unavailable() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_restored_data_directory_is_lost_state_with_an_emptied_id_directory() {
+fn restored_data_directory_is_lost_state_with_an_emptied_id_directory() {
     let mut network = TestNetwork::initialize(&[]);
     network.run_script("mkdir ids");
     network.edit_config(0, |it| it.id_directory = Some("../ids".into()));
@@ -257,8 +256,28 @@ fn known_issue_restored_data_directory_is_lost_state_with_an_emptied_id_director
     let status = network.get_http(0, "/status.json").unwrap().1;
     assert!(
         status.contains("the vote log was lost"),
-        "known issue: validator 0 trusts the outdated vote log"
+        "validator 0 trusts the outdated vote log"
     );
+    network.start_validators(1..VALIDATOR_COUNT);
+    network.wait_for_metric(0, "morrow_voting", 1.0);
+}
+
+#[test]
+fn id_directory_that_is_mounted_after_a_start_leaves_the_vote_log_intact() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir ids");
+    network.edit_config(0, |it| it.id_directory = Some("../ids".into()));
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.wait_for_metric(0, "morrow_voting", 1.0);
+    network.wait_for_renewal("ids");
+    stop_all(&mut network, Signal::KILL);
+    network.run_script("mv ids volume; mkdir ids");
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, "the id directory has no record of the earlier votes");
+    network.wait_for_log(0, "validator started");
+    network.stop_validator(0, Signal::TERM);
+    network.run_script("rm -r ids; mv volume ids");
+    assert!(!is_vote_log_lost(&mut network));
 }
 
 #[test]
