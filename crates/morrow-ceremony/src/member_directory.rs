@@ -77,8 +77,15 @@ impl MemberDirectory {
 
     pub fn load_or_create_secret(&self) -> Result<MemberSecret> {
         let path = self.path.join(SECRET_FILE_NAME);
-        if !path.exists() && !self.is_finished() {
+        let has_created_secret = !path.exists() && !self.is_finished();
+        if has_created_secret {
             create_secret_file(&path, &*MemberSecret::generate().format_line())?;
+        }
+        // A run that was interrupted before its card may have left the secret without its origin.
+        let is_new = [ORIGIN_FILE_NAME, CARD_FILE_NAME]
+            .iter()
+            .all(|it| !self.path.join(it).exists());
+        if has_created_secret || (is_new && path.exists()) {
             replace_file(
                 &self.path,
                 ORIGIN_FILE_NAME,
@@ -256,4 +263,20 @@ impl MemberState {
 pub fn parse_secret(path: &Path, text: &[u8]) -> Result<MemberSecret> {
     MemberSecret::parse_line(text)
         .with_context(|| format!("{} is not a ceremony secret", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rerun_after_a_power_cut_records_the_origin_of_the_secret() {
+        let directory = tempfile::tempdir().unwrap();
+        let member = MemberDirectory::create(directory.path()).unwrap();
+        member.load_or_create_secret().unwrap();
+        fs::remove_file(directory.path().join(ORIGIN_FILE_NAME)).unwrap();
+        member.load_or_create_secret().unwrap();
+        let origin = read_text_file(&directory.path().join(ORIGIN_FILE_NAME));
+        assert_eq!(origin.unwrap(), member.describe_origin().unwrap());
+    }
 }

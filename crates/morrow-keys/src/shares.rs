@@ -304,7 +304,7 @@ pub fn save_epoch_keys(
     if key_path.exists() {
         share.check_file(key_directory).with_context(|| {
             format!(
-                "{} exists and is unusable; delete it and repeat this command",
+                "{} exists and does not load. If the key service has failed, keep it. If it is damaged or its wrapping key is lost, delete it and repeat this command",
                 key_path.display()
             )
         })?;

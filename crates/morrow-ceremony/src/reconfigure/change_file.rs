@@ -14,6 +14,8 @@ use crate::channel::Channel;
 use crate::files::{read_untrusted_file, strip_byte_order_mark};
 
 pub const CHANGE_FILE_NAME: &str = "change.json";
+/// In the channel of a change without a handover: the configuration that it replaces.
+pub const PARENT_FILE_NAME: &str = "parent-configuration.json";
 pub const INCOMPLETE_MESSAGE: &str =
     "the key ceremony is not complete; `morrow reconfigure step` says what it waits for";
 
@@ -46,6 +48,36 @@ pub fn load_offline_change(
     read_change_file(channel, |file| {
         verify_change_file(file, genesis, verifier, parents)
     })
+}
+
+/// Returns the change in `channel` if a generation of `genesis` has taken its members and its fresh key.
+/// The digests in the generation and in the change then prove it and its parent. That is one of
+/// `known`, of the generations' configurations, or of the channel's files.
+pub(super) fn find_adopted_change(
+    channel: &Path,
+    genesis: &Genesis,
+    known: impl IntoIterator<Item = Arc<Configuration>>,
+) -> Option<ProposedChange> {
+    let generations = (genesis.generations.iter()).map(|it| &it.generation.configuration);
+    let read_parent = || {
+        let path = channel.join(PARENT_FILE_NAME);
+        let bytes = read_untrusted_file(&path, MAX_TEXT_FILE_BYTES as usize).ok()?;
+        serde_json::from_slice(strip_byte_order_mark(&bytes)).ok()
+    };
+    let verify = |file: ChangeFile| {
+        let is_adopted = generations.clone().any(|it| {
+            let (change, threshold) = (file.change.clone(), it.threshold.clone());
+            Configuration { change, threshold }.compute_digest() == it.change.parent
+        });
+        ensure!(is_adopted && file.change.has_fresh_key());
+        let parent = (known.into_iter().chain(generations.clone().cloned()))
+            .chain(file.parent.map(|it| it.configuration.clone()))
+            .chain(read_parent())
+            .find(|it| it.compute_digest() == file.change.parent)
+            .context("its parent is unknown")?;
+        Ok(ProposedChange::new(parent, file.change, &file.cards)?)
+    };
+    read_change_file(channel, verify).ok()
 }
 
 pub(super) fn verify_change_file<'a>(

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! approved-change.json   the change that the operator approved most recently
-//! ceremonies/E-CHANGE/   the messages that the member has signed for that change to epoch E
+//! ceremonies/E-CHANGE/   the messages that the member has signed for that change to epoch E, and
+//!                        a copy of their documents
 //! ```
 
 use std::os::unix::fs::MetadataExt;
@@ -21,7 +22,9 @@ use morrow_storage::{FileDisk, read_epochs};
 use morrow_types::{Change, Configuration, EpochRecord, Genesis, Handover, LogVerifier};
 use serde::{Deserialize, Serialize};
 
-use super::change_file::{load_change, load_offline_change, read_decided_configuration};
+use super::change_file::{
+    find_adopted_change, load_change, load_offline_change, read_decided_configuration,
+};
 use super::network::get_configuration;
 use crate::files::{delete_file, format_json, load_json, replace_file};
 use crate::member_directory::{MemberDirectory, MemberState};
@@ -159,11 +162,17 @@ impl KeyStore {
     pub(super) fn load_change(&self, channel: &Path) -> Result<LocalChange> {
         // This comes first, so that no retired key can certify the parent of the change.
         let latest = self.read_latest_configuration()?;
-        let proposed = match OfflineChange::load(&self.key_directory, &self.genesis)? {
-            Some(it) => {
+        let shares = self.keys.shares.iter().map(|it| it.configuration.clone());
+        let adopted = find_adopted_change(channel, &self.genesis, shares);
+        let proposed = match (
+            adopted,
+            OfflineChange::load(&self.key_directory, &self.genesis)?,
+        ) {
+            (Some(proposed), _) => Ok(proposed),
+            (None, Some(it)) => {
                 load_offline_change(channel, &self.genesis, &self.verifier, Some(&it.parent))
             }
-            None => load_change(channel, &self.genesis, &self.verifier),
+            (None, None) => load_change(channel, &self.genesis, &self.verifier),
         }?;
         let epoch = proposed.change.epoch;
         let change = LocalChange {
@@ -215,9 +224,8 @@ impl KeyStore {
         epoch: u64,
         roster: Arc<Roster>,
     ) -> Result<MemberState> {
-        let name = format!("{epoch}-{change}");
         let directory =
-            MemberDirectory::create(&self.directory.join(CEREMONY_DIRECTORY_NAME).join(name))?;
+            MemberDirectory::create(&get_ceremony_directory(&self.config, epoch, change))?;
         directory.save_roster(&roster)?;
         MemberState::open(directory, roster)
     }
@@ -285,22 +293,35 @@ impl KeyStore {
     }
 }
 
-/// Deletes each ceremony that neither made the group key of `current`, nor can make a later one.
-pub(super) fn delete_superseded_ceremonies(config: &Config, current: &Change) -> Result<()> {
+pub(super) fn get_ceremony_directory(config: &Config, epoch: u64, change: Digest) -> PathBuf {
+    let directory = config.key_file.with_file_name(CEREMONY_DIRECTORY_NAME);
+    directory.join(format!("{epoch}-{change}"))
+}
+
+/// Returns each ceremony's directory, after the epoch that its change would start.
+pub(super) fn list_ceremony_directories(config: &Config) -> Result<Vec<(u64, PathBuf)>> {
     let directory = config.key_file.with_file_name(CEREMONY_DIRECTORY_NAME);
     if !directory.try_exists()? {
-        return Ok(());
+        return Ok(Vec::new());
     }
-    MemberKeys::check_network(&config.to_key_directory(), current.network)?;
-    let key_epoch = current.key.as_ref().map_or(0, |key| key.first_epoch);
-    for entry in directory.read_dir()? {
+    let parse_entry = |entry: std::io::Result<std::fs::DirEntry>| {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         // A name without an epoch is that of a resharing of the genesis key.
-        let epoch = name
-            .split_once('-')
-            .and_then(|(epoch, _)| epoch.parse().ok())
-            .unwrap_or(0);
+        let epoch = name.split_once('-').and_then(|it| it.0.parse().ok());
+        Ok((epoch.unwrap_or(0), path))
+    };
+    directory.read_dir()?.map(parse_entry).collect()
+}
+
+/// Deletes each ceremony that neither made the group key of `current`, nor can make a later one.
+pub(super) fn delete_superseded_ceremonies(config: &Config, current: &Change) -> Result<()> {
+    let directories = list_ceremony_directories(config)?;
+    if !directories.is_empty() {
+        MemberKeys::check_network(&config.to_key_directory(), current.network)?;
+    }
+    let key_epoch = current.key.as_ref().map_or(0, |key| key.first_epoch);
+    for (epoch, path) in directories {
         if epoch <= current.epoch && epoch != key_epoch {
             std::fs::remove_dir_all(&path)
                 .with_context(|| format!("cannot delete {}", path.display()))?;

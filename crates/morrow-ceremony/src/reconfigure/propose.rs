@@ -9,10 +9,10 @@ use morrow_keys::create_public_file;
 use morrow_types::{Change, Configuration, EpochMember, LanePolicy, MemberCards, MemberId};
 
 use super::EpochSource;
-use super::change_file::{CHANGE_FILE_NAME, verify_change_file};
+use super::change_file::{CHANGE_FILE_NAME, PARENT_FILE_NAME, verify_change_file};
 use super::history::check_history;
 use crate::InvalidArgument;
-use crate::files::{format_json, load_json};
+use crate::files::{format_json, load_json, replace_file};
 
 /// The differences from the current configuration.
 pub struct ChangeRequest {
@@ -58,6 +58,13 @@ pub fn propose_change(
         load_cards(&request.card_paths, current)
     })?;
     create_public_file(&channel.join(CHANGE_FILE_NAME), format_json(&file)?)?;
+    if file.parent.is_none() && file.change.epoch > 1 {
+        replace_file(
+            channel,
+            PARENT_FILE_NAME,
+            format_json(&proposed.current)?.as_bytes(),
+        )?;
+    }
     Ok(proposed)
 }
 

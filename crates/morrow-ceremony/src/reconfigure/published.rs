@@ -10,7 +10,7 @@ use morrow_node::{PublishedChange, list_own_client_subjects};
 use morrow_types::{Document, EpochMember, MemberId, SkipStatement, Topic, encode};
 use serde_json::json;
 
-use super::agent::{find_published_card, is_card_recent};
+use super::agent::{find_published_card, is_card_reusable};
 use super::approve::check_own_card;
 use super::confirmation::check_confirmation_codes;
 use super::description::{describe_change, format_member, format_members};
@@ -89,16 +89,13 @@ fn collect_cards(
 ) -> Result<Vec<ChangeCard>> {
     let start = Instant::now();
     loop {
-        let cards = documents.read_documents(|set| {
-            Vec::from_iter(members.iter().filter_map(|it| find_published_card(set, it)))
+        let (cards, reusable_count) = documents.read_documents(|set| {
+            let cards =
+                Vec::from_iter(members.iter().filter_map(|it| find_published_card(set, it)));
+            let count = cards.iter().filter(|it| is_card_reusable(set, it)).count();
+            (cards, count)
         });
-        if cards
-            .iter()
-            .filter(|(time, _)| is_card_recent(*time))
-            .count()
-            == members.len()
-            || start.elapsed() >= timeout
-        {
+        if reusable_count == members.len() || start.elapsed() >= timeout {
             return Ok(cards.into_iter().map(|(_, card)| card).collect());
         }
         std::thread::sleep(POLL_INTERVAL);

@@ -11,8 +11,9 @@ use crate::membership::Membership;
 #[derive(Clone, PartialEq)]
 pub struct DocumentScope {
     current: Arc<Configuration>,
-    /// The last configuration of the previous group key, and the first of the current one.
-    key_origin: Option<(Arc<Configuration>, Arc<Configuration>)>,
+    /// The last configuration of the previous group key, and the first of the current one. A
+    /// generation can keep the current key, and abandon the handover of the latter.
+    key_origin: Option<(Arc<Configuration>, Option<Arc<Configuration>>)>,
     start_ms: u64,
 }
 
@@ -23,7 +24,8 @@ impl DocumentScope {
         find_configuration: impl Fn(u64) -> Option<Arc<Configuration>>,
     ) -> Self {
         let key_origin = current.change.key.as_ref().and_then(|key| {
-            find_configuration(key.first_epoch - 1).zip(find_configuration(key.first_epoch))
+            let parent = find_configuration(key.first_epoch - 1)?;
+            Some((parent, find_configuration(key.first_epoch)))
         });
         Self {
             current,
@@ -70,6 +72,11 @@ impl DocumentScope {
         if change.epoch == self.current.change.epoch + 1 {
             return self.current.validate_change(change).is_ok();
         }
-        (self.key_origin.as_ref()).is_some_and(|(_, first)| first.change == *change)
+        self.key_origin
+            .as_ref()
+            .is_some_and(|(_, first)| match first {
+                Some(first) => first.change == *change,
+                None => change.has_fresh_key() && change.key == self.current.change.key,
+            })
     }
 }

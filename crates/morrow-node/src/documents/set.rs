@@ -381,6 +381,12 @@ impl DocumentSet {
         Some(&self.entries.get(&DocumentKey { topic, author })?.document)
     }
 
+    /// Returns a document that proposes the change with `digest`.
+    pub fn find_proposal(&self, digest: Digest) -> Option<&Arc<Document>> {
+        let (key, _) = self.proposals.iter().find(|(_, it)| **it == digest)?;
+        self.find_document(key.topic, key.author)
+    }
+
     /// Iterates over all documents.
     pub fn iter_documents(&self) -> impl Iterator<Item = &Arc<Document>> {
         self.entries.values().map(|entry| &entry.document)

@@ -29,8 +29,13 @@ impl DocumentStore {
     pub fn open(data_directory: &Path, scope: DocumentScope) -> Self {
         let (directory, mut set) = (data_directory.join(DIRECTORY_NAME), DocumentSet::new(scope));
         let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
+        let mut has_read_failed = false;
         let mut files = Vec::from_iter(entries.filter_map(|entry| {
-            let bytes = fs::read(entry.path()).ok()?;
+            let log_failure = |error: &_| {
+                tracing::warn!(path = ?entry.path(), %error, "cannot read a document");
+                has_read_failed = true;
+            };
+            let bytes = fs::read(entry.path()).inspect_err(log_failure).ok()?;
             Some((
                 borsh::from_slice::<Arc<Document>>(&bytes).ok(),
                 entry.path(),
@@ -43,7 +48,8 @@ impl DocumentStore {
                 .map(|it| (it.key.topic == Topic::Record, it.key))
         });
         for (document, path) in files {
-            if document.is_none_or(|document| set.insert_document(&document).is_err()) {
+            // A document that depends on an unread one may be the only copy.
+            if document.is_none_or(|it| set.insert_document(&it).is_err() && !has_read_failed) {
                 delete_file(&path);
             }
         }

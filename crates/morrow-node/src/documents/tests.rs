@@ -148,6 +148,27 @@ impl Fixture {
 }
 
 #[test]
+fn start_that_cannot_read_a_proposal_keeps_its_approvals() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let (set, _) = fixture.create_proposed_set(1);
+    let open_store = || DocumentStore::open(directory.path(), set.get_scope().clone());
+    let (store, mut documents) = (open_store(), set.iter_documents());
+    store.publish_document(documents.next().unwrap()).unwrap();
+    let mut entries = directory.path().join("documents").read_dir().unwrap();
+    let path = entries.next().unwrap().unwrap().path();
+    store.publish_document(documents.next().unwrap()).unwrap();
+
+    // The read of a directory fails for every user.
+    let saved_path = directory.path().join("saved");
+    std::fs::rename(&path, &saved_path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    open_store();
+    std::fs::remove_dir(&path).unwrap();
+    std::fs::rename(&saved_path, &path).unwrap();
+    assert_eq!(open_store().read_set(|it| it.iter_documents().count()), 2);
+}
+
+#[test]
 fn equivocated_and_replayed_records_leave_the_same_one_in_any_order() {
     let fixture = Fixture::new();
     let records = [(2, "a:1"), (2, "b:1"), (1, "c:1")]

@@ -43,6 +43,8 @@ pub struct Attempt {
     complaint_reader: MessageReader,
     progress: MemberProgress,
     assembled_at: Option<Instant>,
+    /// When the member last had its share of this change, and no card that loads.
+    card_missed_at: Option<Instant>,
 }
 
 impl Attempt {
@@ -65,6 +67,7 @@ impl Attempt {
             phase: Phase::Start,
             ceremony: None,
             assembled_at: None,
+            card_missed_at: None,
             change,
             proposed,
             member,
@@ -182,14 +185,19 @@ impl Attempt {
     ) -> Result<()> {
         let mut ceremony = match self.ceremony.take() {
             Some(ceremony) => ceremony,
+            None if self
+                .card_missed_at
+                .is_some_and(|it| it.elapsed() < RETRY_INTERVAL) =>
+            {
+                return Ok(());
+            }
             None => {
                 let round = self.progress.requested_round.unwrap_or(0);
-                Ceremony::open(
-                    &KeyStore::open(&self.config_path)?,
-                    &self.change,
-                    roster,
-                    round,
-                )?
+                let store = KeyStore::open(&self.config_path)?;
+                match Ceremony::open(&store, &self.change, roster, round) {
+                    Ok(ceremony) => ceremony,
+                    Err(error) => return self.continue_without_card(&store, error),
+                }
             }
         };
         // The key service may have failed during the first search for the identity.
@@ -226,6 +234,20 @@ impl Attempt {
             lines.iter().for_each(|line| tracing::info!("{line}"));
             self.phase = Phase::HoldingShare(next.into());
         }
+        Ok(())
+    }
+
+    /// A card's wrapping key may be destroyed once every member has its share, which is then all that
+    /// this member needs. Returns `error` unless that is its cause.
+    fn continue_without_card(&mut self, store: &KeyStore, error: anyhow::Error) -> Result<()> {
+        let mut stored = store.keys.shares.iter().map(|it| &it.configuration);
+        let next = (stored.find(|it| it.change == self.proposed.change))
+            .filter(|_| store.card_error.get().is_some())
+            .ok_or(error)?;
+        if let Phase::AwaitingShare = self.phase {
+            self.phase = Phase::HoldingShare(next.clone());
+        }
+        self.card_missed_at = Some(Instant::now());
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +20,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// In the key directory: the [`SecretFiles`] of the last successful backup.
 const RECORD_FILE_NAME: &str = "backed-up-files.json";
 const MISSING_COMMAND: &str = "backup_command is not set, so back up the key directory now";
+
+/// Held while the command runs, because two runs could write to one backup.
+static COMMAND_LOCK: Mutex<()> = Mutex::new(());
 
 /// The paths start at the key directory.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +65,7 @@ pub struct BackupMonitor {
 impl BackupMonitor {
     /// Runs the command if its last backup is outdated. `current` is the validator's configuration.
     pub fn update_backup(&mut self, setup: &Setup, current: &Configuration) -> Result<()> {
+        let _lock = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         let directory = setup.config.to_key_directory();
         let present = SecretFiles::read_directory(&directory)?;
         if (self.checked.as_ref()).is_some_and(|it| it.is_current(&present)) {
@@ -72,15 +77,17 @@ impl BackupMonitor {
         });
         // The operator has backed up the share of genesis.
         let has_later_share = (present.shares.iter()).any(|it| it.components().count() > 1);
-        if has_later_share && !is_recorded.unwrap_or(false) {
+        // The backup of a member that has left must lose its shares too.
+        let has_left = current.change.has_departed(setup.index) && present.shares.is_empty();
+        if is_recorded.map_or(has_later_share, |is_current| !is_current) {
             if !Config::load(&setup.config_path)?.backup_command.is_empty() {
                 let store = KeyStore::open(&setup.config_path)?;
                 // The command may overwrite the only backup, which then has the only copy of that share.
                 ensure!(
-                    store.keys.find_share(current).is_some(),
+                    has_left || store.keys.find_share(current).is_some(),
                     "the current share does not load from the key directory, so backup_command waits for it"
                 );
-                run_backup_command(&store)?;
+                execute_command(&store)?;
             } else if (self.checked.as_ref()).is_some_and(|it| it.shares != present.shares) {
                 tracing::warn!("the shares have changed, and {MISSING_COMMAND}");
             }
@@ -91,6 +98,12 @@ impl BackupMonitor {
 }
 
 pub fn run_backup_command(store: &KeyStore) -> Result<()> {
+    let _lock = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    execute_command(store)
+}
+
+/// The caller holds [`COMMAND_LOCK`].
+fn execute_command(store: &KeyStore) -> Result<()> {
     let Some((program, arguments)) = store.config.backup_command.split_first() else {
         tracing::warn!("{MISSING_COMMAND}");
         return Ok(());

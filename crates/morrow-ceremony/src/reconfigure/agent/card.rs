@@ -17,6 +17,9 @@ const CARD_REUSE_MS: u64 = 24 * 3600 * 1000;
 #[derive(Default)]
 pub struct CardWriter {
     answered_requests: Vec<Signature>,
+    /// The epoch and the secrets of a card whose publication has failed. New ones for each retry would
+    /// add a file and a wrapping key each time.
+    unpublished_secrets: Option<(u64, [CardSecret; 2])>,
 }
 
 /// Returns the valid card that the validator of `member` has published, after its time of creation.
@@ -46,9 +49,12 @@ pub fn find_published_card(set: &DocumentSet, member: &EpochMember) -> Option<(u
     is_valid.then_some((document.version, card))
 }
 
-/// Returns whether a validator answers a request with its card of `created_ms`.
-pub fn is_card_recent(created_ms: u64) -> bool {
-    get_unix_ms().saturating_sub(created_ms) < CARD_REUSE_MS
+/// Returns whether a validator answers a request with its `card` of `created_ms`. Once an approved
+/// change has used a card, its wrapping key may be destroyed.
+pub fn is_card_reusable(set: &DocumentSet, (created_ms, card): &(u64, ChangeCard)) -> bool {
+    let mut approved = set.iter_pending_changes().filter(|it| it.is_approved());
+    get_unix_ms().saturating_sub(*created_ms) < CARD_REUSE_MS
+        && !approved.any(|it| it.proposal.cards.contains(card))
 }
 
 impl CardWriter {
@@ -75,8 +81,9 @@ impl CardWriter {
             && let Some(member) = current.change.find_member(validator.get_member())
             && !has_usable_card(validator, member)?
         {
-            publish_card(validator, &current, member)?;
+            publish_card(validator, &current, member, &mut self.unpublished_secrets)?;
         }
+        self.unpublished_secrets = None;
         self.answered_requests = requests;
         Ok(())
     }
@@ -84,16 +91,17 @@ impl CardWriter {
 
 /// A restored key directory can lack the secrets of a card that peers still hold.
 fn has_usable_card(validator: &LocalValidator, member: &EpochMember) -> Result<bool> {
-    let published = validator.read_documents(|set| find_published_card(set, member));
-    let Some((_, card)) = published.filter(|(time, _)| is_card_recent(*time)) else {
+    let published = validator.read_documents(|set| {
+        find_published_card(set, member).filter(|it| is_card_reusable(set, it))
+    });
+    let Some((_, card)) = published else {
         return Ok(false);
     };
-    let files = list_card_files(&validator.get_setup().config.to_key_directory())?;
+    let directory = validator.get_setup().config.to_key_directory();
+    let files = list_card_files(&directory)?;
     let has_secret = |key: &[u8]| {
-        files
-            .iter()
-            .filter_map(CardFile::get_encryption_key)
-            .any(|it| it.0 == key)
+        let has_key = |file: &&CardFile| file.get_encryption_key().is_some_and(|it| it.0 == key);
+        (files.iter().filter(has_key)).any(|it| it.read_secret(&directory).is_ok())
     };
     Ok(has_secret(&card.keys.encryption_keys) && has_secret(&card.next_encryption_key.0))
 }
@@ -102,6 +110,7 @@ fn publish_card(
     validator: &LocalValidator,
     current: &Configuration,
     member: &EpochMember,
+    secrets: &mut Option<(u64, [CardSecret; 2])>,
 ) -> Result<()> {
     let identity = validator
         .find_identity(member.identity)
@@ -116,7 +125,15 @@ fn publish_card(
                 .cloned()
         })
         .unwrap_or_else(|| peer.listen.to_string());
-    let [secret, next_secret] = [(); 2].map(|()| CardSecret::generate(identity.clone()));
+    let epoch = current.change.epoch;
+    secrets.take_if(|(it, _)| *it != epoch);
+    let generate_secrets = || {
+        (
+            epoch,
+            [(); 2].map(|()| CardSecret::generate(identity.clone())),
+        )
+    };
+    let (_, [secret, next_secret]) = secrets.get_or_insert_with(generate_secrets);
     let keys = Card::create_with_identity(&secret.decryption, &identity, &member.name, &address)?;
     let next_key = next_secret.decryption.derive_encryption_key();
     let mut card = ChangeCard::new(current, Some(member.id), member.admin_key, keys, next_key);

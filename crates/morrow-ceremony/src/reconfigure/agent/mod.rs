@@ -5,6 +5,7 @@ mod attempt;
 mod backup;
 mod card;
 mod ceremony;
+mod document_copies;
 mod package;
 mod receive;
 mod round_timer;
@@ -18,7 +19,8 @@ use morrow_node::{ApiConfig, DocumentSet, LocalValidator};
 use morrow_types::{Document, Topic, encode};
 
 use self::attempt::Attempt;
-pub(super) use self::card::{find_published_card, is_card_recent};
+pub(super) use self::card::{find_published_card, is_card_reusable};
+use self::document_copies::DocumentCopies;
 pub use self::receive::receive_share;
 use super::DocumentAccess;
 
@@ -66,10 +68,29 @@ impl RetryState {
 
 /// Carries out the part of `validator` in every change.
 pub fn run_changes(validator: &LocalValidator) -> ! {
+    std::thread::scope(|scope| {
+        // A hung backup must not delay a change that needs none.
+        scope.spawn(|| update_backups(validator));
+        advance_changes(validator)
+    })
+}
+
+fn update_backups(validator: &LocalValidator) {
+    let (mut backup, mut retry) = (backup::BackupMonitor::default(), RetryState::default());
+    loop {
+        std::thread::sleep(STEP_INTERVAL);
+        let current = validator.read_documents(|set| set.get_scope().get_current().clone());
+        retry.run_task("cannot update the backup of the key directory", || {
+            backup.update_backup(validator.get_setup(), &current)
+        });
+    }
+}
+
+fn advance_changes(validator: &LocalValidator) -> ! {
     let mut attempts = BTreeMap::<Digest, (Attempt, RetryState)>::new();
     let (mut card_retry, mut cleanup_retry) = (RetryState::default(), RetryState::default());
     let (mut card_writer, mut cleaned_epoch) = (card::CardWriter::default(), 0);
-    let (mut backup, mut backup_retry) = (backup::BackupMonitor::default(), RetryState::default());
+    let (mut copies, mut copy_retry) = (DocumentCopies::default(), RetryState::default());
     loop {
         std::thread::sleep(STEP_INTERVAL);
         let (scope, approved) = validator.read_documents(|set| {
@@ -112,8 +133,10 @@ pub fn run_changes(validator: &LocalValidator) -> ! {
                 .into_iter()
                 .for_each(|it| validator.submit_package(it));
         }
-        backup_retry.run_task("cannot update the backup of the key directory", || {
-            backup.update_backup(validator.get_setup(), scope.get_current())
+        copy_retry.run_task("cannot use the copy of a ceremony's documents", || {
+            copies.restore_documents(validator, &scope)?;
+            (attempts.values().filter(|(it, _)| it.is_ready()))
+                .try_for_each(|(it, _)| copies.save_documents(validator, it.get_change()))
         });
         if cleaned_epoch < current.epoch {
             cleanup_retry.run_task("cannot delete a superseded ceremony", || {

@@ -41,8 +41,8 @@ pub struct Arguments {
     /// The configuration file of the proposer's validator
     #[arg(long, value_name = "FILE", required_unless_present = "channel")]
     config: Option<PathBuf>,
-    /// Proceed although only a removed member stores the oldest blocks
-    #[arg(long, requires = "remove")]
+    /// Proceed although too few next members store the oldest blocks, or their sender index
+    #[arg(long)]
     allow_history_loss: bool,
     /// The earliest time of the handover, in UTC, such as 2030-01-31T22:00:00Z [default: now]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
@@ -128,4 +128,17 @@ fn parse_rate_cap(text: &str) -> Result<(u16, Option<u32>)> {
             .then(|| rate.parse())
             .transpose()?,
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    /// The check of the sender index recommends that flag for such a change too.
+    #[test]
+    fn change_that_only_adds_members_can_allow_history_loss() {
+        let line =
+            "morrow reconfigure propose --directory . --config c --allow-history-loss 4.json";
+        assert!(crate::CommandLine::try_parse_from(line.split(' ')).is_ok());
+    }
 }

@@ -59,3 +59,101 @@ fn deleted_share_is_computed_from_the_card_after_a_restart() {
         network.wait_for_metric(3, "morrow_voting", 1.0);
     }
 }
+
+#[test]
+fn backup_of_a_removed_member_loses_its_share() {
+    let mut network = start_with_backup_command();
+    network.run_script("mkdir backup");
+    network.read_output("reconfigure rehearse --directory . --add 1");
+    network.start_validators(4..5);
+    wait_for_backup_of_current_share(&network);
+    network.read_output("reconfigure rehearse --directory . --remove 3");
+    wait_until("the backup has no share", || {
+        network
+            .run_script("find validator-3 -name validator.key; cat backup/shares")
+            .is_empty()
+    });
+}
+
+#[test]
+fn hung_backup_does_not_delay_a_change_of_parameters() {
+    let network = TestNetwork::start(&[]);
+    let path = network.directory.path().join("hung");
+    let script = format!(
+        "touch {0}; while [ -e {0} ]; do sleep 0.1; done",
+        path.display()
+    );
+    network.edit_config(3, |config| {
+        config.backup_command = ["sh", "-c", &script].map(String::from).into()
+    });
+    network.read_output("reconfigure rehearse --directory .");
+    wait_until("the backup runs", || path.exists());
+    network.approve_digest(0..4, &network.publish_change(0, "--lane-weight 1=2"));
+    network.wait_for_durable_epoch(2);
+}
+
+#[test]
+fn retries_of_a_card_store_no_further_secrets() {
+    let mut network = TestNetwork::initialize(&[]);
+    let script = format!(
+        "cd {}; case $MORROW_KEY_LABEL in next-card-*) [ -e repaired ] || {{ echo >>failures; exit 1; }}; esac; base64",
+        network.directory.path().display()
+    );
+    network.edit_config(3, |config| {
+        config.sealing = Some(morrow_keys::SealingConfig {
+            seal_command: ["sh", "-c", &script].map(String::from).into(),
+            unseal_command: ["base64", "-d"].map(String::from).into(),
+            timeout_seconds: None,
+        })
+    });
+    network.run_script("touch failures");
+    network.start_validators(0..4);
+    // No card of member 3 arrives, so the proposal fails.
+    network.run_client("reconfigure propose --directory . --config validator-0/config.toml --refresh --card-timeout 1");
+    wait_until("the card fails twice", || {
+        network.read_file("failures").len() >= 2
+    });
+    assert_eq!(
+        network.run_script("ls validator-3/cards | grep -c ^card-"),
+        "1\n"
+    );
+    network.run_script("touch repaired");
+    network.approve_digest(0..4, &network.publish_change(0, "--refresh"));
+    network.wait_for_durable_epoch(1);
+}
+
+/// Stands for the destruction of the wrapping keys `card-*`, once every member has its next share.
+fn destroy_cards(network: &TestNetwork) {
+    wait_until("every member has its next share", || {
+        (0..4).all(|id| {
+            network
+                .run_script(&format!("find validator-{id} -name validator.key"))
+                .lines()
+                .count()
+                == 2
+        })
+    });
+    network.run_script("truncate -s 0 validator-?/cards/card-*");
+}
+
+#[test]
+fn member_with_its_next_share_becomes_ready_without_its_card() {
+    let mut network = start_with_backup_command();
+    network.approve_digest(0..4, &network.publish_change(0, "--refresh"));
+    network.wait_until_unready(serde_json::json!([3]));
+    destroy_cards(&network);
+    network.stop_validator(3, Signal::TERM);
+    network.run_script("mkdir backup");
+    network.start_validators(3..4);
+    network.wait_for_durable_epoch(1);
+}
+
+#[test]
+fn change_before_a_scheduled_one_gets_new_cards() {
+    let network = TestNetwork::start(&[]);
+    let flags = "--refresh --activation-time 2090-01-01T00:00:00Z";
+    network.approve_digest(0..4, &network.publish_change(0, flags));
+    destroy_cards(&network);
+    network.approve_digest(0..4, &network.publish_change(1, "--refresh"));
+    network.wait_for_durable_epoch(1);
+}

@@ -3,7 +3,7 @@
 use morrow_crypto::GroupKey;
 use morrow_types::{Configuration, Generation, Genesis};
 
-use crate::support::{TestNetwork, assert_failure};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 impl TestNetwork {
     /// Returns the group key of the member's only share after that of genesis.
@@ -317,6 +317,55 @@ fn fresh_key_replaces_a_configuration_that_no_data_directory_has() {
     run_step(&format!("install --id {id}"));
     network.start_validators(0..4);
     (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+}
+
+#[test]
+fn member_that_misses_an_offline_ceremony_gets_its_share_after_the_generation() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory .");
+    (0..4).for_each(|id| network.wait_until_only_current_secrets_remain(id));
+    network.terminate_validators(0..4);
+    network.run_script(
+        "rm -r validator-?/data; cp validator-0/epochs/*/configuration.json current.json",
+    );
+    let offline = "--offline --genesis genesis.json --configuration current.json";
+    network.run_members(0..3, &format!("card {offline} --output {{id}}.json"));
+    let description = network.run_script(&format!(
+        "morrow reconfigure propose {offline} --config validator-0/config.toml --channel c ?.json"
+    ));
+    let digest = description.split_whitespace().last().unwrap();
+    network.run_members(
+        0..3,
+        &format!("approve {offline} --channel c --digest {digest}"),
+    );
+    network.run_script(
+        "for flags in '' '' --skip-late={reviews,reviews,reviews} --skip-late=approvals{,,,,,}; do for id in 0 1 2; do
+         morrow reconfigure step --channel c --config validator-$id/config.toml $flags; done; done",
+    );
+    let output = network.run_members(0..3, "finish --channel c");
+    let share_directory = output.split_whitespace().last().unwrap();
+    let run_step = |step: &str| {
+        network.run_script(&format!(
+            "for id in 0 1 2; do morrow recover {step} --channel r --config validator-$id/config.toml; done"
+        ))
+    };
+    run_step("prepare");
+    let description = network.read_output(&format!(
+        "recover propose --genesis genesis.json --channel r --configuration {share_directory}/configuration.json"
+    ));
+    let id = description.split_whitespace().last().unwrap();
+    run_step(&format!("approve --id {id}"));
+    run_step(&format!("install --id {id}"));
+    network.start_validators(0..3);
+    network.spawn(3, network.create_validator_command(3));
+    // Its retired share was its only copy of the configuration that the change replaces.
+    wait_until("validator 3 erases its share", || {
+        network.count_sharings(3) == 0
+    });
+
+    network.run_members(3..4, "step --channel c");
+    network.run_members(3..4, "finish --channel c");
+    network.wait_for_metric(3, "morrow_voting", 1.0);
 }
 
 /// The refresh stands for a handover that a thief of the group key has certified.

@@ -25,7 +25,7 @@ impl TestNetwork {
     }
 
     #[track_caller]
-    fn wait_until_unready(&self, expected: Value) {
+    pub(super) fn wait_until_unready(&self, expected: Value) {
         wait_until("only the expected members are not ready", || {
             self.run_json("reconfigure status --directory .")[0]["missing_readiness"] == expected
         });
@@ -598,8 +598,7 @@ fn change_of_identity_completes_after_a_failure_of_the_key_service() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_skipped_member_gets_its_share_after_a_generation_that_abandons_the_refresh() {
+fn skipped_member_gets_its_share_after_a_generation_that_abandons_the_refresh() {
     let mut network = TestNetwork::start(&[]);
     // Only a member with a card from the previous change can be absent.
     network.approve_digest(0..4, &network.publish_change(0, "--refresh"));
@@ -626,23 +625,9 @@ fn known_issue_skipped_member_gets_its_share_after_a_generation_that_abandons_th
         3,
         network.get_metric(0, "morrow_durable_height") as u64 + 100,
     );
-    let is_voting = network.get_metric(3, "morrow_voting") == 1.0;
-
-    // The remedy. Member 3 cannot be prepared, because the generation has replaced its vote log.
-    let digest = network.publish_change(0, "--refresh");
-    network.approve_digest(0..4, &digest);
-    wait_until("the change is submitted", || {
-        network.run_json("reconfigure status --directory .")[0]["stage"] == "submitted"
-    });
-    network.run_members(
-        0..3,
-        &format!("skip --directory . --digest {digest} --members 3"),
-    );
     network.wait_for_metric(3, "morrow_voting", 1.0);
-    assert!(
-        is_voting,
-        "known issue: member 3 votes only after another refresh"
-    );
+    network.stop_validator(0, Signal::KILL);
+    network.pay_transfers();
 }
 
 #[test]
