@@ -77,8 +77,8 @@ impl Archive {
         })
     }
 
-    /// Returns the covered heights that are not known to be damaged. It first lists the directories of
-    /// the heights that `blocks` lacks, down to the block time `start_ms`, which finds lost objects.
+    /// Returns the covered heights that are not known to be damaged. It first verifies every byte of the
+    /// objects at the heights that `blocks` lacks, down to the block time `start_ms`.
     pub fn find_present_heights(
         &self,
         blocks: &BlockReader,
@@ -89,11 +89,17 @@ impl Archive {
         (blocks.list_held().iter()).for_each(|it| unchecked.remove(it.start().0..it.end().0 + 1));
         while let Some(height) = unchecked.last().map(|it| it.end - 1) {
             self.check_directory(height)?;
-            unchecked.remove(self.get_directory_heights(height));
-            if ignore_damage(self.find_object(height))?
-                .is_some_and(|it| it.entry.first_timestamp_ms < start_ms)
-            {
-                break;
+            let directory = self.get_directory_heights(height);
+            let mut present =
+                self.clip_heights(&(&unchecked & &self.get_intact_heights()?), &directory);
+            unchecked.remove(directory);
+            while let Some(height) = present.last().map(|it| it.end - 1) {
+                present.remove(self.check_object(height)?.heights);
+                if ignore_damage(self.find_object(height))?
+                    .is_some_and(|it| it.entry.first_timestamp_ms < start_ms)
+                {
+                    return self.get_intact_heights();
+                }
             }
         }
         self.get_intact_heights()

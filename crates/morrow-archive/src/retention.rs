@@ -2,6 +2,7 @@
 //!
 //! Only the store's latest answer counts as a copy. A remembered upload does not.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use morrow_storage::{ArchivedHeights, BlockReader};
@@ -10,7 +11,7 @@ use rangemap::RangeSet;
 
 use crate::Archive;
 use crate::archive::subtract_heights;
-use crate::error::{Result, ignore_damage};
+use crate::error::{Result, StoreError, ignore_damage};
 
 /// One call verifies about this much. Under load, that is more than a start can delete at once.
 const MAX_VERIFIED_BYTES: u64 = 1 << 30;
@@ -104,8 +105,7 @@ impl Archive {
     fn load_damage(&self) -> Result<()> {
         let mut recorded = RangeSet::new();
         for (generation, _) in self.generations.iter() {
-            let ranges: Option<Vec<Range<u64>>> =
-                self.read_record(&self.get_damage_name(generation.start))?;
+            let ranges = self.read_damage(generation.start)?;
             recorded.extend(self.clip_heights(&ranges.into_iter().flatten().collect(), generation));
         }
         let mut state = self.lock_state();
@@ -113,6 +113,20 @@ impl Archive {
         state.damaged.extend(added);
         state.recorded_damage = recorded;
         Ok(())
+    }
+
+    /// Like an altered record, one is absent if the store refuses it twice, and serves the coverage after
+    /// each refusal. The scrub finds its heights again, and pruning verifies every object anyway.
+    fn read_damage(&self, height: u64) -> Result<Option<Vec<Range<u64>>>> {
+        for _ in 0..2 {
+            match self.read_record(&self.get_damage_name(height)) {
+                Err(StoreError::Unavailable(error)) if error.kind() != ErrorKind::TimedOut => {
+                    self.read_coverage(height)?;
+                }
+                result => return result,
+            }
+        }
+        Ok(None)
     }
 
     fn compare_logs(&self, blocks: &BlockReader) -> Result<()> {

@@ -137,16 +137,24 @@ impl<'a> GenerationEntry<'a> {
         // A lost handover may be abandoned or not. Its blocks extend the last one with a known key.
         let has_known_key =
             |it: &CertifiedHeader| blocks.classify_header(it) != HeaderClass::UnknownKey;
-        if blocks.last_header.is_some_and(|it| !has_known_key(&it))
-            && let Some(ancestor) = self.directory.find_last_header(has_known_key)?
-        {
-            blocks.keeps_unknown_keys = !blocks.is_abandoned(&ancestor)
-                && (blocks.keeps_unknown_keys || self.is_new(&ancestor));
+        if blocks.last_header.is_some_and(|it| !has_known_key(&it)) {
+            let ancestor = self.directory.find_last_header(has_known_key)?;
+            let has_entered = blocks.keeps_unknown_keys
+                || ancestor.is_some_and(|it| self.is_new(&it))
+                || self.has_first_timestamp()?;
+            blocks.keeps_unknown_keys =
+                has_entered && ancestor.is_none_or(|it| !blocks.is_abandoned(&it));
         }
         let last_handover = handovers.last().map(|it| &it.certified);
         blocks.has_abandoned_header =
             (blocks.last_header.iter().chain(last_handover)).any(|it| blocks.is_abandoned(it));
         Ok(blocks)
+    }
+
+    /// Returns whether the directory has stored the generation's first block, which may be pruned.
+    fn has_first_timestamp(&self) -> Result<bool, RecoveryError> {
+        let height = self.generation.get_kept_height().plus(1);
+        Ok(self.directory.read_timestamp_ms(height)? == Some(self.generation.min_timestamp_ms))
     }
 
     /// Returns whether the height of `certified` belongs to the latest generation.

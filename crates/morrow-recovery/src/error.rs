@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use morrow_crypto::Digest;
 use morrow_storage::{ArchiveError, StorageError};
-use morrow_types::{GenerationError, Height};
+use morrow_types::{GenerationError, Height, MemberId};
 
 /// A reason why a step of a recovery is refused. Each interface adds its own advice.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +69,12 @@ pub enum RecoveryError {
         "the generation returns to a group key that an earlier generation has replaced, and that may be stolen"
     )]
     ReplacedKey,
+    #[error("the generation brings back member {0} with a key that a later change has removed")]
+    RemovedMember(MemberId),
+    #[error(
+        "the generation's members precede the certified change into epoch {0}, which may have removed some of them"
+    )]
+    UnknownChange(u64),
     #[error("this validator has no block to abandon up to height {0}")]
     NothingToAbandon(Height),
     #[error(

@@ -7,8 +7,8 @@ use morrow_crypto::Digest;
 use morrow_storage::{BlockReader, Disk, Opened, Options};
 use morrow_types::{
     Checkpoint, Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis,
-    Height, KeptSegment, LogHeader, LogRecord, LogVerifier, MAX_ID_LEAD_MS, MemberId, MemberReport,
-    Network,
+    Handover, Height, KeptSegment, LogHeader, LogRecord, LogVerifier, MAX_ID_LEAD_MS, MemberId,
+    MemberReport, Network,
 };
 
 use crate::entry::GenerationEntry;
@@ -217,7 +217,8 @@ impl<'a> StoppedValidator<'a> {
         end.max_height = kept_height.max(self.get_voted_height());
         self.write_end(end)?;
         let (Some(kept), reader) = (&generation.kept, &self.storage.reader) else {
-            return Ok(());
+            return (generation.kept_segments.is_empty().then_some(()))
+                .ok_or(GenerationError::InvalidField("kept_segments").into());
         };
         // A quorum then holds the kept blocks, so an honest member can supply them to the others.
         if reader.read_header(kept_height)?.is_none() {
@@ -346,6 +347,11 @@ impl<'a> StoppedValidator<'a> {
             }
             result => result,
         }
+    }
+
+    /// Returns the stored handovers.
+    pub fn list_handovers(&self) -> Vec<Arc<Handover>> {
+        EpochRecord::list_handovers(&self.storage.restored.epochs)
     }
 
     /// Returns the reader of the stored blocks.

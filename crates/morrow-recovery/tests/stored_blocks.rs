@@ -304,6 +304,45 @@ fn blocks_of_a_later_key_stay_without_its_handover_and_the_vote_log() {
 }
 
 #[test]
+fn blocks_of_a_later_key_stay_although_every_block_of_a_known_key_is_pruned() {
+    let genesis = create_generation(RECOVERY_MS);
+    let (mut chain, disk) = (continue_chain(&genesis, 0), MemoryDisk::new());
+    // The first block has the generation's time.
+    chain.add_block(0);
+    replace_group_key(&mut chain);
+    chain.add_blocks(68, 2, INTERVAL_MS);
+    let options = Options {
+        retention_ms: Some(1),
+        ..create_small_options()
+    };
+    write_blocks(
+        &mut start_validator(&disk, &genesis, options),
+        &chain,
+        1..=80,
+    );
+    disk.remove_file("votes.log").unwrap();
+    let reader = start_validator(&disk, &genesis, options).reader;
+    assert_eq!(reader.get_height(), Height(80));
+    assert!(reader.get_first_stored_height() > Height(12));
+}
+
+#[test]
+fn generation_without_a_block_has_no_segments() {
+    let (disk, genesis) = (MemoryDisk::new(), deal_genesis().0);
+    let mut generation = propose_from_disk(&disk, RECOVERY_MS);
+    let verifier = genesis.create_verifier().unwrap();
+    let mut validator = StoppedValidator::open(disk, &genesis, &verifier, MEMBER).unwrap();
+    (validator.check_proposal(&generation, Consent::default(), RECOVERY_MS)).unwrap();
+    let bound = SegmentBound::from(&create_chain(1).get_block(1).certified.header);
+    generation.kept_segments = vec![KeptSegment {
+        first: bound,
+        last: bound,
+    }];
+    let result = validator.check_proposal(&generation, Consent::default(), RECOVERY_MS);
+    assert!(result.unwrap_err().to_string().contains("kept_segments"));
+}
+
+#[test]
 fn command_abandons_no_block_without_consent() {
     let (disk, genesis) = (
         create_disk_with_blocks(&create_chain(9)),

@@ -84,6 +84,12 @@ impl UnopenedDirectory {
         (self.replay_blocks(self.directory.to_read_only())?).find_last_header(predicate)
     }
 
+    /// Returns the timestamp of the block at `height`, which may be pruned, if it is known.
+    pub fn read_timestamp_ms(&self, height: Height) -> Result<Option<u64>> {
+        let blocks = self.replay_blocks(self.directory.to_read_only())?;
+        blocks.reader.read_timestamp_ms(height)
+    }
+
     /// Atomically replaces the vote log with `records`.
     pub fn replace_vote_log(&self, records: Vec<LogRecord>) -> Result<()> {
         // It names a view of the replaced log.

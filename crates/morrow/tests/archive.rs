@@ -124,6 +124,25 @@ fn transfer_is_absent_only_if_the_archive_covers_the_range_of_its_id() {
     assert_eq!(result["status"], "absent");
 }
 
+/// They hold the clock state, from which `receipt` learns whether earlier blocks can have the id.
+#[test]
+fn altered_lane_indexes_prove_no_absence() {
+    let fixture = Fixture::new();
+    fixture.run(&format!("{EXPORT} --output a --from-height 2"), 0);
+    let (block, path) = (fixture.chain.get_block(2), fixture.root.path().join("a"));
+    let (mut bytes, encoded) = (
+        fs::read(&path).unwrap(),
+        morrow_types::encode(&block.lane_indexes),
+    );
+    let offset = bytes.windows(encoded.len()).position(|it| it == encoded);
+    bytes[offset.unwrap() + encoded.len() - 1] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let transfer = block.body.get(0).unwrap();
+    let (sender, id) = (morrow_crypto::PublicKey([9; 32]), transfer.get_id());
+    let find = format!("archive receipt a --genesis genesis.json --sender {sender} --id {id}");
+    assert!(fixture.run(&find, 1).contains("height 2 is malformed"));
+}
+
 #[test]
 fn bad_input_names_its_cause_and_leaves_no_file() {
     let fixture = Fixture::new();
@@ -404,4 +423,21 @@ fn import_replaces_a_block_whose_damage_is_not_yet_known() {
         &format!("{} --output b", EXPORT.replace(" data ", " copy ")),
         0,
     );
+}
+
+#[test]
+fn stream_takes_a_damaged_block_from_another_archive() {
+    let fixture = Fixture::new();
+    fixture.run(&format!("{EXPORT} --output intact"), 0);
+    let mut bytes = fs::read(fixture.root.path().join("intact")).unwrap();
+    let transfer = fixture.chain.get_block(3).body.get(0).unwrap().as_bytes();
+    let offset = bytes.windows(transfer.len()).position(|it| it == transfer);
+    bytes[offset.unwrap() + transfer.len() - 1] ^= 1;
+    fs::write(fixture.root.path().join("damaged"), bytes).unwrap();
+    let stream = "archive stream --genesis genesis.json --json";
+    assert_eq!(
+        fixture.run(&format!("{stream} damaged intact"), 0),
+        fixture.run(&format!("{stream} intact"), 0)
+    );
+    fixture.read_output(&format!("{stream} damaged"), 1);
 }

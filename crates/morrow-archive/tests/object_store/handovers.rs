@@ -4,8 +4,9 @@ use std::io::Cursor;
 use std::time::Duration;
 
 use morrow_archive::{MemoryStore, StoreError};
-use morrow_storage::{ArchiveReader, Disk};
-use morrow_types::{Configuration, DataRecord, Height};
+use morrow_crypto::{Bls, deal_keys};
+use morrow_storage::{ArchiveReader, Disk, export_archive};
+use morrow_types::{Configuration, DataRecord, Height, MemberCards};
 
 use crate::chain::{Chain, write_records};
 use crate::support::*;
@@ -98,4 +99,41 @@ fn loss_of_the_epoch_log_costs_no_object_its_handover() {
     node.follow_chain(&chain, |_| ());
     let (object_count, incomplete_count) = count_objects(&node.store);
     assert!(object_count > 5 && incomplete_count == 0);
+}
+
+#[test]
+fn handover_without_its_earlier_links_is_not_taken_from_a_file() {
+    let (mut chain, dealing) = (create_chain(1, 0), deal_keys::<Bls>(4, 3, [2; 32]));
+    let mut change = Configuration::from_genesis(&create_genesis()).create_change();
+    let cards = (dealing.public.get_public_shares().iter()).map(|&it| MemberCards {
+        current: it,
+        next: it,
+    });
+    change.set_fresh_key(cards.collect());
+    let threshold = dealing.public.clone();
+    let first = Configuration { change, threshold };
+    let mut records = vec![chain.add_block(1_000)];
+    records.extend(chain.add_handover(first.clone()));
+    chain.dealing = Some(dealing);
+    records.push(chain.add_block(1_000));
+    // It lacks the link of the first handover.
+    records.extend(chain.add_handover(Configuration {
+        change: first.create_change(),
+        ..first
+    }));
+    let (mut node, mut bytes) = (Node::new(Default::default(), 1), Vec::new());
+    write_records(&mut node.storage, &records);
+    export_archive(&node.storage.reader, Height(1)..=Height(4), &mut bytes).unwrap();
+
+    let (mut reader, verifier) = (
+        ArchiveReader::new(&bytes[..], &chain.network).unwrap(),
+        create_verifier(),
+    );
+    let handovers = reader.verify_handovers(&chain.network, &verifier).unwrap();
+    assert_eq!(
+        Vec::from_iter(handovers.iter().map(|it| it.get_epoch())),
+        [1]
+    );
+    while reader.read_chunk().unwrap().is_some() {}
+    assert_eq!(reader.list_missing_handovers(&verifier), [2]);
 }

@@ -165,3 +165,17 @@ fn generation_that_the_genesis_file_lacks_is_found() {
         [UnknownGeneration { id, last_height }]
     );
 }
+
+#[test]
+fn altered_object_is_not_present_although_it_has_its_size() {
+    let chain = create_chain(1, BLOCK_COUNT as usize);
+    let store = create_store(&chain);
+    [20, 150].into_iter().for_each(|it| flip_bit(&store, it));
+    let archive = open_archive(&store, 1, SMALL_LAYOUT).0;
+    let start_ms = chain.get_block(100).certified.header.timestamp_ms;
+    let heights = archive.find_present_heights(&open_empty_disk(&chain).reader, start_ms);
+    let heights = heights.unwrap();
+    assert!(!heights.contains(&150) && heights.contains(&100) && heights.contains(&BLOCK_COUNT));
+    // Blocks before the retention period are not read.
+    assert!(heights.contains(&20));
+}

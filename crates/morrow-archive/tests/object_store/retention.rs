@@ -106,3 +106,13 @@ fn verification_shows_an_upload_which_heights_are_lost() {
     let gaps = archive.list_incomplete_heights(&(1..40)).unwrap();
     assert!(gaps.len() == 2 && gaps[0].contains(&3) && gaps[1].contains(&20));
 }
+
+#[test]
+fn unreadable_damage_record_does_not_stop_pruning() {
+    let mut node = Node::from_chain(&create_chain(1, 40));
+    let name = format!("{}/damage", create_genesis().to_network().id);
+    node.store.fail_reads(&name);
+    node.follow_chain(&create_chain(1, 140), |_| ());
+    assert!(!node.archive.is_failing());
+    assert!(node.storage.reader.get_first_height() > Height(40));
+}

@@ -213,7 +213,7 @@ impl RecoveryChannel {
     }
 
     /// Anyone can write to the channel, so an invalid file only withholds one report.
-    fn read_reports(&self) -> Vec<Report> {
+    pub(super) fn read_reports(&self) -> Vec<Report> {
         let read_report = |member| {
             let name = format_report_name(member);
             let report: Report = self.read_file(&name)?;

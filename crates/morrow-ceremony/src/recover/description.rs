@@ -94,7 +94,7 @@ pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
             "run the validator beside its peers until it has that height, stop it, and repeat this command".into()
         }
         Some(RecoveryError::MissingHistory(_)) => {
-            "run the validator beside its peers, stop it, and repeat this command. If no member or archive has those blocks, pass --allow-missing-blocks".into()
+            "run the validator beside its peers, stop it, and repeat this command. A peer serves its archive once it has prepared. If no member or archive has those blocks, pass --allow-missing-blocks".into()
         }
         Some(RecoveryError::UnboundedSegment(_)) => {
             "let a member that has it report the kept height, or fill a disk with the blocks around it from an observer or an archive, and prepare again. To accept those receipts, pass --allow-unbounded-segments".into()
@@ -103,7 +103,10 @@ pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
             "they decide which old receipts verify. If members have pruned different blocks, compare them with those in the report of a member that you trust, and pass --allow-other-segments".into()
         }
         Some(RecoveryError::UnconfirmedSenderIndex(digest)) => format!("a key that every listed copy omits can pay twice. Confirm the digest with the member that exported it, and pass --sender-index {digest}"),
-Some(RecoveryError::OtherBlock { .. }) => {
+        Some(RecoveryError::RemovedMember(_) | RecoveryError::UnknownChange(_)) => {
+            "restore the latest key backups, and propose with their --configuration. If they are lost, compare the members above with those that you expect, pass --allow-removed-members, and repeat that change as soon as blocks resume".into()
+        }
+        Some(RecoveryError::OtherBlock { .. }) => {
             "move the data directory aside, keep it as evidence, and continue with an empty one".into()
         }
         _ => return error,

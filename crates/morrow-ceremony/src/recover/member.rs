@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
 use morrow_node::{DirectoryGuard, OpenArchive, check_generation_time};
-use morrow_recovery::{ArchivedRange, Consent, StoppedValidator, enter_generation};
+use morrow_recovery::{ArchivedRange, Consent, StoppedValidator, check_removals, enter_generation};
 use morrow_storage::{AbandonedBlocks, FileDisk, Options};
 use morrow_types::{
     Configuration, Generation, Height, LogVerifier, MAX_BLOCK_RELIANCE_MS, MemberId, MemberReport,
@@ -40,6 +40,8 @@ pub struct ApprovalOverrides<'a> {
     pub abandoned_height: Option<Height>,
     pub allows_missing_blocks: bool,
     pub allows_other_segments: bool,
+    /// See [`check_removals`].
+    pub allows_removed_members: bool,
     pub sender_indexes: &'a [Digest],
 }
 
@@ -174,7 +176,10 @@ impl RecoveringMember {
         overrides: ApprovalOverrides,
         signer: &AdminSigner,
     ) -> Result<SigningOutcome> {
-        let archived_ranges = self.list_archived_ranges(generation)?;
+        let archived_ranges = match overrides.allows_missing_blocks {
+            true => None,
+            false => self.list_archived_ranges(generation)?,
+        };
         let share = self.store.keys.find_share(&generation.configuration);
         let consent = Consent {
             abandoned_height: overrides.abandoned_height,
@@ -192,6 +197,18 @@ impl RecoveringMember {
         );
         let mut validator = self.open_validator()?;
         validator.check_proposal(generation, consent, read_unix_ms()?)?;
+        if !overrides.allows_removed_members {
+            let mut handovers = validator.list_handovers();
+            handovers.extend(
+                channel
+                    .read_reports()
+                    .into_iter()
+                    .filter_map(|it| it.handover),
+            );
+            let shares = self.iter_share_configurations().map(Arc::as_ref);
+            let (genesis, verifier) = (&self.store.genesis, &self.store.verifier);
+            check_removals(generation, genesis, verifier, &handovers, shares)?;
+        }
         // Until then, a gateway can still answer with a receipt that the generation withdraws.
         let delay_ms = MAX_BLOCK_RELIANCE_MS + self.store.genesis.parameters.clock_skew_ms;
         let now_ms = read_unix_ms()?;
@@ -276,6 +293,7 @@ impl RecoveringMember {
         let kept_ms = generation.get_kept_header().map_or(0, |it| it.timestamp_ms);
         let start_ms =
             (self.store.config.get_retention_ms()).map_or(0, |it| kept_ms.saturating_sub(it));
+        tracing::info!("reading the archived blocks of the retention period that the disk lacks");
         (list_archived_ranges(&archive, reader, start_ms).map(Some)).context(ARCHIVE_ADVICE)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use morrow_core::{DiskGate, EpochManager, Machine, ManagerSetup, PeerTable};
 use morrow_storage::Opened;
-use morrow_types::{Channel, MAX_MEMBER_IDS};
+use morrow_types::{Channel, GenerationEnd, MAX_MEMBER_IDS};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -67,6 +67,7 @@ impl Starter<'_> {
             &opened.restored.epochs,
         ));
         let now = clock.get_now();
+        let is_prepared = GenerationEnd::find_latest(&opened.restored.log).is_some();
         let manager = EpochManager::new(manager_setup, opened.restored, now);
         let machine = DiskGate::new(Box::new(manager), now);
         let status = machine.get_status(clock.get_now());
@@ -184,7 +185,13 @@ impl Starter<'_> {
                 snapshot.clone(),
                 meshes[0].clone(),
             )?,
-            block_server: BlockServer::spawn(supervisor, setup, reader.clone(), meshes)?,
+            block_server: BlockServer::spawn(
+                supervisor,
+                setup,
+                reader.clone(),
+                meshes,
+                is_prepared,
+            )?,
             activity: ActivityMonitor::new(),
             membership,
             roster: setup.keyring.roster.clone(),

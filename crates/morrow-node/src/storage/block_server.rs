@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use morrow_core::{Input, get_max_request_wait};
-use morrow_types::{Envelope, Height, MAX_MEMBER_IDS, MemberId, Network, Parameters};
+use morrow_types::{Envelope, Height, LogPosition, MAX_MEMBER_IDS, MemberId, Network, Parameters};
 
 use super::Reader;
 use crate::fair_queue::FairQueue;
@@ -25,12 +25,25 @@ pub struct BlockServer {
     network: Network,
 }
 
+/// Returns the highest archived height up to `height`, unless the store is failing.
+fn find_archived_height(reader: &Reader, height: Height) -> Option<Height> {
+    let archive = reader.archive.as_ref().filter(|it| !it.is_failing())?;
+    let end = height.min(reader.blocks.get_height()).0 + 1;
+    let heights = archive.get_intact_heights().ok()?;
+    Some(Height(
+        heights.overlapping(0..end).next_back()?.end.min(end) - 1,
+    ))
+}
+
 impl BlockServer {
+    /// A member that `is_prepared` for a generation also serves its archive, whose blocks every approver
+    /// needs. Otherwise no request may wait for the store.
     pub fn spawn(
         supervisor: &Supervisor,
         setup: &Setup,
         reader: Reader,
         [control, bulk]: [MeshHandle; 2],
+        is_prepared: bool,
     ) -> Result<Self> {
         let requests = FairQueue::new(MAX_MEMBER_IDS, MAX_REQUESTS_PER_PEER);
         let requests = Arc::new(requests);
@@ -51,9 +64,19 @@ impl BlockServer {
                     continue;
                 }
                 let chunk = (reader.read(|blocks| blocks.read_chunk(height, position))).flatten();
+                let archived_height = (is_prepared && chunk.is_none())
+                    .then(|| find_archived_height(&reader, height))
+                    .flatten();
+                let chunk = match archived_height == Some(height) {
+                    true => (reader
+                        .read_archive(|it| it.read_chunk(LogPosition { height, position })))
+                    .flatten(),
+                    false => chunk,
+                };
                 let byte_count = chunk.as_ref().map_or(0, |c| c.transfers.as_bytes().len());
                 let sender = if chunk.is_some() { &bulk } else { &control };
-                let held_height = reader.blocks.find_held_height(height);
+                let held_height = (reader.blocks.find_held_height(height))
+                    .max(archived_height.unwrap_or_default());
                 let message = Envelope::from_stored_chunk(
                     height,
                     chunk,

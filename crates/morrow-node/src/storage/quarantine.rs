@@ -19,22 +19,33 @@ pub fn recover_records(opened: &mut Opened, genesis: &Genesis) -> Result<()> {
     epochs.retain(|record| {
         (record.get_handover()).is_none_or(|handover| verifier.add_handover(handover).is_ok())
     });
-    let configurations: Vec<_> = (opened.restored.epochs.iter().chain(&epochs))
-        .filter_map(|record| Some(record.get_handover()?.configuration.clone()))
-        .chain([first])
+    let handovers = Vec::from_iter(
+        (opened.restored.epochs.iter().chain(&epochs))
+            .filter_map(|record| record.get_handover().cloned()),
+    );
+    let table = verifier.get_table();
+    let configurations: Vec<_> = (handovers.iter())
+        .map(|it| {
+            (
+                &it.configuration,
+                table.select_epoch_domain(&network, Some(it)),
+            )
+        })
+        .chain([(&first, table.select_epoch_domain(&network, None))])
         .collect();
     epochs.retain(|record| match record {
-        EpochRecord::Package(package) => configurations.iter().any(|it| package.verify(it).is_ok()),
+        EpochRecord::Package(package) => configurations
+            .iter()
+            .any(|(it, _)| package.verify(it).is_ok()),
         EpochRecord::Handover(_) => true,
     });
     let mut evidence = Vec::new();
-    for configuration in &configurations {
+    for (configuration, network) in &configurations {
         if unverified_evidence.is_empty() {
             break;
         }
         let keys = super::create_key_set(configuration)?;
-        evidence
-            .extend(unverified_evidence.extract_if(.., |it| it.verify(&network, &keys).is_ok()));
+        evidence.extend(unverified_evidence.extract_if(.., |it| it.verify(network, &keys).is_ok()));
     }
     let record_count = epochs.len() + evidence.len();
     if record_count == 0 {

@@ -6,8 +6,9 @@ mod chain;
 
 use crossbeam_channel::Receiver;
 use morrow_core::{Input, MemberInput};
+use morrow_crypto::{Digest, ShareSigner, Signer};
 use morrow_storage::DataLog;
-use morrow_types::{Height, encode};
+use morrow_types::{Evidence, Genesis, Height, Parameters, Subject, View, Vote, encode};
 use tokio::sync::watch;
 
 use self::chain::{Chain, create_disk, create_network, damage_bytes, open_disk, write_records};
@@ -69,4 +70,43 @@ fn damage_is_reported_although_the_read_succeeds() {
     let (_, _, reader, inputs) = open_damaged_log();
     assert!(reader.read(|it| it.scrub_block(Height(3))).is_some());
     assert_eq!(take_damaged_heights(&inputs), [3]);
+}
+
+#[test]
+fn proof_of_an_earlier_generation_is_recovered_from_a_damaged_log() {
+    let (genesis, keys) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+    let signer =
+        ShareSigner::<Bls>::new(&genesis.threshold, 0, &keys.shares[0], &keys.identities[0]);
+    let sign_vote = |subject: Subject| {
+        let statement = subject.to_vote_statement(&genesis.to_network());
+        let shares = Arc::new(signer.as_ref().unwrap().sign(&statement));
+        Vote { subject, shares }
+    };
+    let [first, second] = [1, 2].map(|byte| {
+        sign_vote(Subject::Notarize {
+            view: View(9),
+            proposal: Digest([byte; 32]),
+        })
+    });
+    let signer = ValidatorIndex(0);
+    let evidence = Evidence::ConflictingVotes {
+        signer,
+        first,
+        second,
+    };
+    let mut table = genesis.to_trust_table().unwrap();
+    let row = morrow_types::TrustRow {
+        generation: Digest([3; 32]),
+        epoch: 1,
+        min_timestamp_ms: 1,
+        ..table.get_last_row().clone()
+    };
+    table.add_generation(row).unwrap();
+    let genesis = genesis.with_trust_table(&table);
+    assert_ne!(genesis.to_network().generation, genesis.to_network().id);
+
+    let mut opened = open_disk(&create_disk(), Options::default()).unwrap();
+    opened.unverified_evidence = vec![evidence.clone()];
+    recover_records(&mut opened, &genesis).unwrap();
+    assert_eq!(opened.restored.evidence, [evidence]);
 }

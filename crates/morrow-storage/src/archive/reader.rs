@@ -84,7 +84,8 @@ impl<R: Read> ArchiveReader<R> {
     }
 
     /// Returns the archive's handovers, whose keys `verifier` learns. An invalid one is an error, unless
-    /// a generation that started after the export may have withdrawn it.
+    /// a generation that started after the export may have withdrawn it. One that lacks earlier links is
+    /// left out, because no certificate covers that list, and peers would refuse it.
     pub fn verify_handovers(
         &self,
         network: &Network,
@@ -95,6 +96,7 @@ impl<R: Read> ArchiveReader<R> {
         if handovers.len() < self.handovers.len() && network.generation == network.id {
             return Err(ArchiveError::InvalidHandover);
         }
+        handovers.retain(|handover| verifier.has_complete_links(handover));
         Ok(handovers)
     }
 
@@ -102,8 +104,8 @@ impl<R: Read> ArchiveReader<R> {
     /// archive lacks. A handover that a block contradicts, or that `verifier` refuses, does not count.
     pub fn list_missing_handovers(&self, verifier: &LogVerifier) -> Vec<u64> {
         let is_stored = |epoch: u64| {
-            (self.handovers.iter())
-                .any(|it| it.get_epoch() == epoch && verifier.add_handover(it).is_ok())
+            (self.handovers.iter().filter(|it| it.get_epoch() == epoch))
+                .any(|it| verifier.add_handover(it).is_ok() && verifier.has_complete_links(it))
         };
         (self
             .epochs

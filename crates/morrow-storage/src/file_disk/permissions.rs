@@ -30,7 +30,12 @@ const STORAGE_NAMES: &[&str] = &[
     "votes.log",
 ];
 /// Entries that show no other purpose of the directory, and that root may own.
-const NEUTRAL_NAMES: [&str; 3] = ["archive-directory", "confirmed-time", "lost+found"];
+const NEUTRAL_NAMES: [&str; 4] = [
+    "archive-directory",
+    "confirmed-time",
+    "documents",
+    "lost+found",
+];
 /// Marks a directory that users share, such as `/tmp`.
 const STICKY_BIT: u32 = 0o1000;
 
@@ -117,5 +122,6 @@ mod tests {
         ];
         assert_eq!(restrict_files(&names), [0o700; 6]);
         assert_eq!(restrict_files(&["lost+found"]), [0o755, 0o700]);
+        assert_eq!(restrict_files(&["documents"]), [0o755, 0o700]);
     }
 }

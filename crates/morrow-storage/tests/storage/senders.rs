@@ -745,3 +745,32 @@ fn shorter_copy_does_not_limit_the_imported_index() {
     assert_eq!(list_receipts(&target.reader, UNUSED, 1), Ok(Vec::new()));
     assert_eq!(list_receipts(&target.reader, RARE, 60), Err(60));
 }
+
+/// Nothing certifies a copy, so this one is as valid as that of a log in which the sender never paid.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_imported_index_hides_no_sender_that_every_copy_omits() {
+    let [(chain, _), (_, false_copy)] = [RARE, BUSY].map(|sender| {
+        let mut source = open_disk(&create_disk(), create_options(None)).unwrap();
+        let (mut chain, mut indexer) = (
+            Chain::new(create_network()),
+            SenderIndexer::new(&source.reader),
+        );
+        for _ in 0..12 {
+            write_records(&mut source, &add_block(&mut chain, &[sender]));
+            indexer.update_index().unwrap();
+        }
+        drop(indexer);
+        (chain, source.reader.export_sender_index().unwrap())
+    });
+    let mut target = open_disk(&create_disk(), create_options(None)).unwrap();
+    write_records(&mut target, &[chain.fetch_block(12)]);
+    target.reader.import_sender_index(&[false_copy]).unwrap();
+    SenderIndexer::new(&target.reader).update_index().unwrap();
+    let listed_count = list_receipts(&target.reader, RARE, 1).map(|it| it.len());
+    assert_ne!(
+        listed_count,
+        Ok(1),
+        "known issue: the listing omits 11 payments"
+    );
+}

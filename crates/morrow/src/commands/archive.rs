@@ -272,26 +272,32 @@ fn stream_blocks(arguments: StreamArguments) -> Result<()> {
         None,
     );
     loop {
-        let Some((_, path)) = archives
-            .iter()
-            .find(|(heights, _)| heights.contains(&height))
-        else {
+        let Some(index) = archives.iter().position(|(it, _)| it.contains(&height)) else {
             bail!("no archive holds height {height}");
         };
-        let mut archive = open_archive(path)?;
-        archive.seek_to_height(height)?;
-        while let Some(block) = archive.read_block()? {
+        let mut archive = open_archive(archives[index].1)?;
+        let mut result = (archive.seek_to_height(height)).and_then(|()| archive.read_block());
+        while let Ok(Some(block)) = &result {
             let header = block.get_header();
             let expected = previous_digest.replace(header.compute_digest());
             ensure!(
                 expected.is_none_or(|digest| digest == header.previous),
                 ChainError::BrokenChain(height)
             );
-            print_block(&block)?;
+            print_block(block)?;
             if height.0 == last_height {
                 return Ok(());
             }
             height = height.plus(1);
+            result = archive.read_block();
+        }
+        // A damaged object stays in a store beside a repair with other heights.
+        if let Err(error) = result {
+            archives.remove(index);
+            if !archives.iter().any(|(it, _)| it.contains(&height)) {
+                return Err(error);
+            }
+            tracing::warn!("continuing with another archive: {error:#}");
         }
     }
 }

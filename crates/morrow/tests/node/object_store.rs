@@ -394,3 +394,48 @@ fn archive_key_is_sealed_like_the_other_keys() {
         "{upload} --sealing-config validator-0/config.toml"
     ));
 }
+
+#[test]
+fn members_without_an_archive_fetch_the_kept_blocks_from_a_prepared_one() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "2000"]);
+    network.run_script("mkdir store");
+    let url = network.get_store_url().parse().unwrap();
+    network.edit_config(0, |it| {
+        it.archive = Some(morrow_node::ArchiveConfig::new(url))
+    });
+    network.start_validators(0..VALIDATOR_COUNT);
+    let get_timestamp_ms = |height: u64| {
+        let line = format!("follow --directory . --from-height {height} --to-height {height}");
+        network.run_json(&line)[0]["timestamp_ms"].as_u64().unwrap()
+    };
+    // The duplicate window of the last object then excludes the first blocks.
+    let end_ms = get_timestamp_ms(1) + morrow_types::MAX_ID_LEAD_MS + 10_000;
+    wait_until("the log is longer than the duplicate window", || {
+        get_timestamp_ms(network.get_metric(0, "morrow_durable_height") as u64) > end_ms
+    });
+    network.stop_founders(Signal::KILL);
+    network.run_script("rm -r validator-?/data");
+    let run_step = |network: &TestNetwork, step: &str| {
+        network.run_script(&format!(
+            "for id in 0 1 2 3; do morrow recover {step} --channel r --config validator-$id/config.toml; done"
+        ))
+    };
+    run_step(&network, "prepare");
+    let report: serde_json::Value =
+        serde_json::from_slice(&network.read_file("r/report-0.json")).unwrap();
+    let height = report["summary"]["durable_height"].as_u64().unwrap();
+    run_step(&network, &format!("prepare --catch-up-to {height}"));
+    (0..VALIDATOR_COUNT).for_each(|id| network.spawn(id, network.create_validator_command(id)));
+    for id in 1..VALIDATOR_COUNT {
+        let line = format!(
+            "archive export --data-directory validator-{id}/data --genesis genesis.json --from-height 1 --to-height {height} --output {id}.archive"
+        );
+        wait_until("the member has every block", || {
+            network.run_client(&line).status.success()
+        });
+    }
+    network.stop_founders(Signal::TERM);
+    let description = network.read_output("recover propose --genesis genesis.json --channel r");
+    let id = description.split_whitespace().last().unwrap();
+    run_step(&network, &format!("approve --id {id}"));
+}

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// blocks. Wrong ones void kept receipts, or accept abandoned ones
     #[arg(long)]
     allow_other_segments: bool,
+    /// Approve although a certified change may have removed some of the members, or replaced their keys
+    #[arg(long)]
+    allow_removed_members: bool,
     /// Approve this copy of the sender index, whose digest its holder has confirmed. Repeat it for each
     #[arg(long, value_name = "DIGEST")]
     sender_index: Vec<Digest>,
@@ -46,6 +49,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             abandoned_height: arguments.consent.get_abandoned_height(),
             allows_missing_blocks: arguments.allow_missing_blocks,
             allows_other_segments: arguments.allow_other_segments,
+            allows_removed_members: arguments.allow_removed_members,
             sender_indexes: &arguments.sender_index,
         },
         &arguments.signer.load_signer()?,

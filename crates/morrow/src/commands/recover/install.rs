@@ -52,6 +52,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         print_line(
             "A restored member record can admit a revoked certificate. Once the validators run, repeat `morrow member publish` with every field",
         )?;
+        print_line(
+            "The generation cancels every approved or scheduled change that its members and parameters lack. Propose each again",
+        )?;
     }
     print_line(
         "Stop every gateway, observer and ledger of a release before 0.5.0, because it goes on returning withdrawn receipts",

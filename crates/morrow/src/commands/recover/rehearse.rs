@@ -251,6 +251,7 @@ fn install_generation(
             abandoned_height: get_abandoned_height(member),
             allows_missing_blocks: true,
             allows_other_segments: true,
+            allows_removed_members: true,
             sender_indexes: &generation.sender_indexes,
         };
         if let Err(error) =

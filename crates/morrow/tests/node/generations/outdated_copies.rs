@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 
+use super::format_step;
 use crate::observer::OBSERVER;
 use crate::support::*;
 
@@ -27,6 +28,39 @@ fn known_issue_key_backups_from_before_a_handover_resume_no_retired_shares() {
             "known issue: the retired shares certify blocks"
         );
     }
+}
+
+#[test]
+fn approver_with_evidence_of_a_removal_refuses_the_earlier_members() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_founders(Signal::TERM);
+    network.run_script("mkdir backup; cp -a validator-? genesis.json backup");
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 3");
+    network.start_validators(4..5);
+    network.run_script("cp genesis.json updated.json");
+    network.read_output("genesis update --directory . --genesis updated.json");
+    for id in 0..5 {
+        network.stop_validator(id, Signal::KILL);
+    }
+    network.run_script(
+        "rm -r validator-[0-3] genesis.json; mv backup/* .; rm -r validator-[0-3]/data",
+    );
+    for id in 0..3 {
+        network.read_output(&format_step("prepare", id));
+    }
+    let approve = format!("approve --id {}", network.propose_generation(""));
+    let run_step = |step: &str, id| network.run_client(&format_step(step, id));
+
+    // The joiner's report has the handover.
+    network.read_output(&format_step("prepare", 4));
+    assert_failure(&run_step(&approve, 0), 1, "brings back member 3");
+    network.run_script("rm channel/report-4.json; cp updated.json genesis.json");
+    assert_failure(&run_step(&approve, 0), 1, "change into epoch 1");
+    network.read_output(&format_step(
+        &format!("{approve} --allow-removed-members"),
+        0,
+    ));
 }
 
 #[test]

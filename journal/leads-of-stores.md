@@ -1,0 +1,40 @@
+# Leads about archives, recovery and keys
+
+Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each linked fault was shown by a test that failed before its fix, unless the row says otherwise.
+
+## Real, and fixed
+
+| Lead | Result |
+|---|---|
+| Uploads and restores do not check a handover's links. | [Fixed](bugs/archive-file-supplies-incomplete-handover.md) |
+| An unreadable `damage` object fails every poll. | [Fixed](bugs/unreadable-damage-record-stops-pruning.md) |
+| The loss of `votes.log` and `epochs.log` abandons current blocks. | [Fixed](bugs/lost-logs-abandon-current-blocks.md), except for an observer that began after the generation |
+| Members without an archive cannot approve. | [Fixed](bugs/members-without-archives-cannot-approve.md) |
+| An altered object passes `approve`. | [Fixed](bugs/altered-object-passes-approval.md) |
+| `kept_segments` is unchecked without a kept block. | [Fixed](bugs/empty-generation-accepts-segments.md) |
+| A removed member's backup keeps its share. | [Fixed](bugs/removed-member-backup-keeps-share.md) |
+| A hung backup blocks changes. | [Fixed](bugs/stalled-backup-blocks-parameter-change.md) |
+| Each retry of a card stores new secrets. | [Fixed](bugs/card-retries-store-new-secrets.md) |
+| A failed read deletes other documents. | [Fixed](bugs/failed-read-deletes-documents.md) |
+| Proofs are verified in two ways. | [Fixed](bugs/earlier-generation-proof-is-not-recovered.md) |
+| `archive stream` chooses a damaged object. | [Fixed](bugs/stream-stops-at-superseded-object.md) |
+| A cut in `dkg card` leaves no `origin`. | [Fixed](bugs/interrupted-card-lacks-origin.md). Its test was not run without the fix. |
+| A restored data directory with `documents/` stays readable by all. | That name no longer marks the directory as shared. |
+| `propose --allow-history-loss` needs `--remove`, although an error recommends it without. | It no longer does. |
+
+## Corrected texts, without a test
+
+| Lead | Result |
+|---|---|
+| A short failure to unseal advises deleting a pending share. | The message now says to repeat the command first. |
+| A generation silently cancels a scheduled change. | It must, because the change names its parent epoch. `recover install` and the manual now say so. |
+| The documented `tar` truncates the previous backup, and neither it nor the sealing example syncs. | Both examples now sync, and the backup replaces the earlier one only when it is complete. |
+
+## Refuted, or intended
+
+| Lead | Evidence |
+|---|---|
+| `archive receipt` derives `absent` from unverified lane indexes. | `ArchiveReader` compares them with the header, whose certificate is then verified. See `altered_lane_indexes_prove_no_absence`. |
+| A joiner is not whole beside a member that stalls downloads. | By reading: that member may have the blocks, and a timeout does not show that it has pruned them. The joiner votes and is in service meanwhile. `history_that_only_a_stopped_peer_holds_stays_missing_until_it_returns` requires this. |
+| SIGTERM exits with 1 while votes are withheld. | By reading: the vote log's thread cannot finish, so the stop times out as with a stalled disk. No vote has left. |
+| A start does not notice a truncated older segment. | By reading: every read is checksummed, so no answer is wrong. The same truncation just after a start goes unnoticed for longer. |
