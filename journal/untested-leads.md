@@ -42,18 +42,7 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 
 | Area | Lead |
 |---|---|
-| Archive | `archive receipt` derives `absent` from unverified lane indexes. |
-| Archive | `archive upload` and the restore in `recover prepare` do not check that a handover's links are complete. |
-| Archive | An unreadable `damage` object fails every poll. |
-| Recovery | The loss of both `votes.log` and `epochs.log` after a change of keys may abandon current blocks. |
-| Recovery | If only one member has an archive, the others cannot fetch the blocks below its restored window, and `approve` keeps refusing. Seen once. |
-| Recovery | An altered object of unchanged size passes `approve`. |
-| Recovery | Without a kept block, `kept_segments` is unchecked, and could push the genesis file past its limit. |
-| Recovery | A generation silently cancels a scheduled change. |
-| Keys | A removed member's `backup_command` may not run again after the erasure. A hung one blocks a change for ten minutes. |
-| Keys | A short failure to unseal advises deleting an intact pending share. Seen once. |
 | Keys | `member-records/` could fill a small key volume. SIGTERM while votes are withheld exited with 1 once. |
-| Catch-up | With pruning peers, a joiner was not whole for 117 s beside one `stall-downloads` member. Seen once. |
 | Clients | A hung database may double the sink's timeout. |
 | Clients | A search beyond the log without a quorum says "cannot determine the current members", which misleads. |
 | Proxies | A local user could bind HAProxy's abstract socket before it starts. |
