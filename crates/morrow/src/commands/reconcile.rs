@@ -1,18 +1,18 @@
 //! `morrow reconcile`.
 
 use std::collections::{BTreeSet, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use morrow_client::{ChainError, Client, ClientConfig, VerifiedBlock};
+use morrow_client::{Client, ClientConfig};
 use morrow_crypto::Digest;
 use morrow_payments::{
     AccountName, GenerationStart, LogImport, LogSpan, LostPayment, Omissions, Payer, PayerConfig,
     Reference, StateFile, Timestamp,
 };
-use morrow_types::{Height, LogVerifier, ProofError, TransferId};
+use morrow_types::{Height, LogVerifier, TransferId};
 use serde_json::json;
 
 use crate::client::account::AccountArguments;
@@ -273,10 +273,22 @@ async fn import_archives(
         let mut archive = ArchiveFile::open(path, *state_file.get_network(), verifier.clone())?;
         // The file must have the archive's keys before any payment that they certify.
         state_file.synchronize_trust(verifier.clone()).await?;
-        while let Some(block) = read_kept_block(&mut archive, path, verifier)? {
-            import.add_block(&block).await?;
-        }
+        let result = loop {
+            match archive.read_block() {
+                Ok(Some(block)) => import.add_block(&block).await?,
+                result => break result,
+            }
+        };
+        // An archive from before a generation fails at its first withdrawn block.
         import.commit().await?;
+        if let Some(span) = archive.span.as_ref().filter(|_| result.is_err()) {
+            tracing::warn!(
+                "the blocks of {} up to height {} are imported",
+                path.display(),
+                span.last.height
+            );
+        }
+        result?;
         let mut span = archive.span.context("the archive has no block")?;
         let is_continued = |previous: &LogSpan| {
             (previous.first.height..=previous.last.height.plus(1)).contains(&span.first.height)
@@ -291,32 +303,6 @@ async fn import_archives(
         previous_span = Some(span);
     }
     Ok(())
-}
-
-/// An archive from before a generation ends at its last kept block.
-fn read_kept_block(
-    archive: &mut ArchiveFile,
-    path: &Path,
-    verifier: &LogVerifier,
-) -> Result<Option<VerifiedBlock>> {
-    archive.read_block().or_else(|error| {
-        let (Some(ChainError::Proof(cause)), Some(span)) = (error.downcast_ref(), &archive.span)
-        else {
-            return Err(error);
-        };
-        let (table, height) = (verifier.get_table(), span.last.height.plus(1));
-        // The certificate of a block at a later generation's height is invalid there.
-        let is_replaced =
-            table.get_row(height).generation != table.get_row(span.last.height).generation;
-        if !(is_replaced || matches!(cause, ProofError::Withdrawn(_))) {
-            return Err(error);
-        }
-        tracing::warn!(
-            "{} is read only below block {height}, which a generation has withdrawn",
-            path.display()
-        );
-        Ok(None)
-    })
 }
 
 /// In `state_files`, each key comes before its predecessors.

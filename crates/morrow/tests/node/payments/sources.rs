@@ -137,8 +137,13 @@ fn archive_from_before_a_generation_supplies_its_kept_payments() {
     );
     restore_backups(&mut network);
     account.restore_state(&backup);
-    let summary = network.run_json(&account.format_command("reconcile", "--archive archive"));
-    assert_eq!(summary[0]["paid_count"], 1);
+    let output = network.run_client(&account.format_command("reconcile", "--archive archive"));
+    assert_failure(&output, 1, "are imported");
+    let state_file = account.open_state_file(&network, "bank.key.state").unwrap();
+    assert_eq!(
+        futures::executor::block_on(state_file.count_paid_references()).unwrap(),
+        1
+    );
 }
 
 #[test]
