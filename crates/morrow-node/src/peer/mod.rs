@@ -11,6 +11,7 @@ mod codec;
 mod connector;
 mod copies;
 mod dialer;
+mod early_messages;
 mod frame;
 mod handle;
 mod handshake;

@@ -828,6 +828,23 @@ async fn configured_address_is_dialed_beside_an_outdated_record() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn message_from_before_the_first_link_arrives_first() {
+    let network = TestNetwork::new(1);
+    let mut receiver = network.start_endpoint(0, Channel::Control, &[]).await;
+    let addresses = [receiver.address.clone()];
+    let mut sender = network
+        .start_endpoint(1, Channel::Control, &addresses)
+        .await;
+    sender.mesh.send(Destination::All, &create_ready(1));
+    while sender.mesh.get_link(0).is_none() {
+        sender.run_turn();
+    }
+    sender.mesh.send(Destination::All, &create_ready(2));
+    sender.run_turn();
+    assert_eq!(receiver.receive_inputs(1)[0], (1, Some(create_ready(1))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stall_of_the_mesh_thread_loses_no_message() {
     let network = TestNetwork::new(1);
     let mut receiver = network.start_endpoint(0, Channel::Control, &[]).await;
