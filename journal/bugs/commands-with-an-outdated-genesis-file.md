@@ -9,4 +9,4 @@ A model found both while it tested fresh group keys. Earlier tests shared one ge
 
 The first fix of `genesis update` asked for answers from over a third of the list. The two departed members of four would have passed that.
 
-`evidence verify` also cached each epoch's keys by its number. A line with a forged handover could have supplied the keys for a later line with the true one. The cache now uses the configuration's digest; that has no test.
+`evidence verify` also cached each epoch's keys by its number. A line with a forged handover could have supplied the keys for a later line with the true one. The cache now uses the configuration's digest, which `keys_of_a_forged_handover_do_not_serve_the_true_one` tests.

@@ -217,3 +217,75 @@ fn verify_record(line: &str, verifier: &mut EvidenceVerifier) -> Result<(Record,
     );
     Ok((record, member))
 }
+
+#[test]
+fn keys_of_a_forged_handover_do_not_serve_the_true_one() {
+    use morrow_crypto::{ShareSigner, SigningKey, deal_keys};
+    use morrow_types::{
+        CertifiedHeader, Height, LogHeader, Subject, ValidatorIndex, View, Vote, hash_lane_indexes,
+    };
+
+    let (genesis, keys) = Genesis::deal::<Bls>(4, 3, Default::default(), [1; 32]);
+    let (network, view) = (genesis.to_network(), View::from_epoch(1));
+    let certify_handover = |identity: &SigningKey| {
+        let mut configuration = Configuration::from_genesis(&genesis);
+        configuration.change.epoch = 1;
+        configuration.change.members[0].identity = identity.public_key();
+        let header = LogHeader {
+            height: Height(1),
+            view,
+            timestamp_ms: 1,
+            proposal: configuration.compute_digest(),
+            previous: network.id,
+            first_sequence: 1,
+            transfer_count: 0,
+            transfer_bytes: 0,
+            transfers_root: Digest::ZERO,
+            lanes_digest: hash_lane_indexes(&[]),
+        };
+        let statement = header.to_subject().to_certificate_statement(&network);
+        let certificate = deal_keys::<Bls>(4, 3, [1; 32]).sign(&statement.vote);
+        Arc::new(Handover {
+            certified: CertifiedHeader {
+                header,
+                certificate,
+            },
+            lane_indexes: Vec::new(),
+            configuration: Arc::new(configuration),
+            earlier_links: Vec::new(),
+        })
+    };
+    // The forged handover gives member 0 an identity key that the forger holds.
+    let forged_identity = SigningKey::from_seed([2; 32]);
+    let signer =
+        ShareSigner::<Bls>::new(&genesis.threshold, 0, &keys.shares[0], &forged_identity).unwrap();
+    let signer = signer.with_epoch(1);
+    let [first, second] = [1, 2].map(|byte| {
+        let (view, proposal) = (view.plus(1), Digest([byte; 32]));
+        Vote::sign(Subject::Finalize { view, proposal }, &network, &signer)
+    });
+    let evidence = Evidence::ConflictingVotes {
+        signer: ValidatorIndex(0),
+        first,
+        second,
+    };
+    let mut verifier = EvidenceVerifier {
+        network,
+        genesis: Configuration::from_genesis(&genesis),
+        group_verifier: LogVerifier::new(genesis.to_trust_table().unwrap()).unwrap(),
+        key_sets: BTreeMap::new(),
+    };
+    let mut verify_proof = |identity| {
+        let result = verifier.verify_evidence(&evidence, Some(&certify_handover(identity)));
+        result.map(|(_, member)| member.identity)
+    };
+    assert_eq!(
+        verify_proof(&forged_identity).unwrap(),
+        forged_identity.public_key()
+    );
+    let error = verify_proof(&keys.identities[0]).unwrap_err().to_string();
+    assert!(
+        error.contains("does not carry the identity signature"),
+        "{error}"
+    );
+}
