@@ -10,5 +10,7 @@ A model that tested upgrades found it. The gateway took the new generation's blo
 | A header that contradicts it | It verifies only the first generation's domain. A new certificate in that domain would undo what a generation guarantees to every other reader. |
 | Signed timestamps that contradict it | It asks for them only after it has verified a latest header, and a node has reported its block as pruned. Validators would have to lie about both, and no request shows the client's release. |
 | Refuse earlier clients from the start | It needs a mark that clients of 0.5.0 lack too, and would stop every gateway at the handover of an upgrade. |
+| Report the last kept block as the latest | That header verifies, but it is older than the withdrawn one, so it looks like a node that lags. |
 
-There is no test, because the suite has no earlier binary.
+A second reading of that release's `check_recorded_payments` confirmed this: once it has reached the end of the log, it discards every result but a refusal.
+`known_issue_gateway_of_release_0_4_sees_that_its_payment_is_withdrawn` replays its requests against the new generation.

@@ -1,5 +1,6 @@
 //! `morrow recover`, and the restores that must not resume without it.
 
+mod earlier_readers;
 mod outdated_copies;
 mod procedure;
 
