@@ -37,7 +37,7 @@ The table gives the seconds from the first block's cut to the last receipt of th
 | 4,000 | 3.2 to 4.2 | 2.2 | 3.2 to 4.2 | 2.2 |
 
 At 4,000/s, the resends fell from 32,000 to 97,000 to between 18,000 and 28,000. At 100/s, three of the eight cases became one block slower, and the worst one six blocks faster.
-Without censors, the median of a backlog can come one block later, because less of it waits in the lanes. The fix has not run on machines. The Python client does not have these rules.
+Without censors, the median of a backlog can come one block later, because less of it waits in the lanes. The fix has not run on machines.
 
 ## What else was tried
 
@@ -50,4 +50,22 @@ Without censors, the median of a backlog can come one block later, because less 
 | Let the budget for probes pass the limit | The same gain, but censors could spend the tokens that refusing validators need. |
 | Close a withholding validator instead of raising its cost | Fewer resends, and the same last receipt. It could block a client whose other validators are all suspended. |
 
-A small backlog fits under the limit, which `known_issue_small_backlog_of_a_power_cut_does_not_collect_at_censors` shows.
+## A small backlog
+
+A small backlog fits under the limit, and its receipts are all late, so they overtook nothing for an attempt timeout. A third rule now applies 3Δ after the first block that ends a long stall: a validator that holds at most 32 transfers, and has delivered none, loses those that it has held for an attempt timeout.
+In 24 cases of the model, with 100 to 1,000 transfers a second and stalls of 5 to 11 s, 23 then drained in 1.2 s, as without censors. The cost is up to 32 duplicates for each honest validator that the first block omits. The test is `small_backlog_of_a_power_cut_does_not_collect_at_censors`.
+
+**One case stays open,** at 4.2 s: 52 transfers from the last 2 s of the stall met censors that did not look late yet. Applying the rule from 6Δ instead of an attempt timeout made it 5.2 s. `known_issue_last_transfers_of_a_stall_do_not_wait_at_several_censors` shows it.
+
+## The Python client
+
+It lacked the first two rules, and now has them, with a limit of 8 calls, because a call can be a batch. The table gives the seconds to drain a stall of 12 s in virtual time, with a third of the validators censoring.
+
+| Validators, transfers/s | No censors | Before | After |
+|---|---|---|---|
+| 31, 100 | 3.5 | 7.5 | 5.5 |
+| 31, 200 | 4.5 | 10.5 | 5.5 |
+| 150, 100 | 3.5 | 4.5 | 4.5 |
+| 150, 200 | 3.5 | 5.5 | 3.5 |
+
+The test is `test_backlog_of_a_stall_does_not_collect_at_censors`. It does not have the third rule.

@@ -227,6 +227,9 @@ impl<C> Submitter<C> {
                 .iter_mut()
                 .for_each(|link| link.pacer.forget_outage());
         }
+        if self.is_long_stall(now) {
+            self.resumed_at = now;
+        }
         self.progress_at = now;
     }
 

@@ -208,6 +208,8 @@ pub struct Submitter<C> {
     block_history: BlockHistory,
     /// When `known_height` last rose, an expiry was confirmed, or a submission ended an idle period.
     progress_at: Duration,
+    /// When the latest long stall ended.
+    resumed_at: Duration,
     /// The first tag that may probe a validator other than its preferred one.
     next_probe_tag: u64,
     /// By tag.
@@ -368,6 +370,7 @@ impl<C> Submitter<C> {
             lag_tolerance: Duration::ZERO,
             block_history: BlockHistory::default(),
             progress_at: now,
+            resumed_at: Duration::ZERO,
             congested_until: now,
             ticked_at: now,
             statistics: Statistics::default(),

@@ -36,7 +36,7 @@ const WITHHOLDING_COST: u32 = 6;
 
 /// In a long stall, a validator that holds this many transfers gets no more that prefer another.
 /// Honest validators refuse once they are full, so those that never answer would get all the rest.
-const MAX_STALL_IN_FLIGHT: usize = 32;
+pub const MAX_STALL_IN_FLIGHT: usize = 32;
 
 /// The consecutive transfers that have gone to the validator at the cursor. A group shares
 /// one search and, in the driver, one packet. If every transfer needed its own, a busy client would
@@ -73,7 +73,7 @@ impl<C> Submitter<C> {
             && (link.in_flight_count < MAX_STALL_IN_FLIGHT || !self.is_long_stall(now))
     }
 
-    fn is_long_stall(&self, now: Duration) -> bool {
+    pub(super) fn is_long_stall(&self, now: Duration) -> bool {
         now > self.progress_at + STALE_FACTOR * self.config.attempt_timeout
     }
 

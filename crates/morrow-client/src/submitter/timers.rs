@@ -14,6 +14,7 @@ use morrow_types::ValidatorIndex;
 use super::Submitter;
 use super::config::compute_attempt_timeout;
 use super::link::{Attempt, Link};
+use super::routing::MAX_STALL_IN_FLIGHT;
 use crate::{Outcome, UnknownCause};
 
 /// An overtaken validator that still delivers older transfers keeps one for this many attempt
@@ -250,6 +251,16 @@ impl<C> Submitter<C> {
             && !self.is_stalled(now)
     }
 
+    /// Returns whether the first block after a long stall has ordered none of the few transfers that
+    /// `link` has held since `sent_at`. Its receipts are all late, so they overtake nothing.
+    fn has_missed_first_block(&self, now: Duration, link: &Link, sent_at: Duration) -> bool {
+        self.resumed_at >= sent_at + self.config.attempt_timeout
+            && now >= self.resumed_at + RECEIPT_SPREAD * self.delay_estimate
+            && link.in_flight_count <= MAX_STALL_IN_FLIGHT
+            && !link.has_delivered_within(now, now - sent_at)
+            && !self.is_stalled(now)
+    }
+
     /// Evaluates the oldest attempt at `validator`. It may suspend the validator or charge the budget.
     fn evaluate_attempt(
         &mut self,
@@ -272,6 +283,9 @@ impl<C> Submitter<C> {
             && self.frontier.confirmed_sent_at > sent_at + OMISSION_MARGIN * self.delay_estimate;
         if now < sent_at + timeout && !is_omitted {
             return RetryAction::Wait;
+        }
+        if self.has_missed_first_block(now, &self.links[validator.as_usize()], sent_at) {
+            return RetryAction::ResendAll;
         }
         let is_delivering =
             self.links[validator.as_usize()].has_delivered_within(now, STALE_FACTOR * timeout);
