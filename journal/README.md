@@ -170,6 +170,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [The second independent check](second-independent-check.md)
 - [Three test profiles](test-profiles.md)
 - [Leads from the fixes of 0.4.0](untested-leads.md)
+- [Leads about the clients](leads-of-clients.md)
 
 ## Measurements
 

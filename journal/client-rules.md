@@ -134,8 +134,10 @@ have disclosed their latest handover within the last minute, or the others have 
 If two handovers conflict above the keys of the genesis file and the store, the client stops until it gets a current genesis file.
 
 A retired key certifies no later height or time. A submission or a lookup also refuses its receipt for an id that is newer than its last block allows.
+Its headers need a [hash chain or f + 1 members](bugs/retired-shares-forge-old-receipts.md).
 
 Until a client accepts a generation, withdrawn blocks still verify. So a block or receipt whose time is over 30Δ (1 to 30 s) from the local clock waits for a check, which then lasts as long.
+A newer one waits for it unless a node has reported within that time that it is ready.
 The client asks its nodes until one shows a new block, more than a third are ready, or all have had 5 s. It withholds the block unless more than a third, and at least two, report its generation,
 or a ready one has a block of the last 30 s. To read a halted network from its last node, list that node alone. A client that reaches enough nodes of the old generation, and none of the new, still believes the old one.
 

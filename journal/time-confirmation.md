@@ -20,6 +20,14 @@ Each pair gives every validator the same disks, clock readings and messages, so 
 Lower thresholds would only trade wrong headers in one column for halts or wrong headers in the other. An attested time source moves the trust to that source.
 So a quorum that starts up to a day ahead, or steps up to 150 s, is now a stated assumption. After the correction the log and `MorrowBlockTimeAhead` name it.
 
+The day is a choice, and three ways to shorten it were weighed again, and not built:
+
+| Option | Why not |
+|---|---|
+| A lower default | Until the first block, `known_issue_start_of_a_quorum_under_clocks_ahead_expires_no_id_of_the_true_time` has the inputs of a real outage of an hour, which must end unattended. |
+| A setting of each validator | It leaves the default as it is, and n - quorum + 1 members with a low value would stop every other's unattended restart. As a parameter of the network, it needs a new protocol version. |
+| The kernel's boot id and uptime, which measure an outage without a reboot | The usual cause of a wrong clock at a start is a reboot. |
+
 ### A hidden pause
 
 A hypervisor pauses a quorum for a time T, and no clock of the guests counts it. Receipts are then T early, in two phases.

@@ -18,18 +18,20 @@ A signed challenge could be relayed, and older validators would not answer it. A
 
 ## Cost
 
-Linux only. A validator or proxy under another user needs the variable. Lookups are not covered, and neither is a raw channel.
+Linux only. A validator or proxy under another user needs the variable. A raw channel is not covered.
 
 ## Test
 
-`listener_of_another_user_gets_no_transfer`, in Rust and in Python. Both need root. `test_known_issue_listener_of_another_user_gets_no_lookup` is expected to fail.
+`listener_of_another_user_gets_no_transfer`, in Rust and in Python. Both need root.
 
 ## Gaps in the first version
 
-A model that tested the fix found three.
+A model that tested the fix found three. The last two were found by reading.
 
 | Fault | Fix | Test |
 |---|---|---|
 | A gateway that refused every server was ready, and logged nothing. | The client logs the refusal, and the gateway is not ready. | The Rust test above |
 | The Python client kept a connection that another user had accepted before the validator started. | Whenever the listener changes, the accepted sockets are checked too. That user can still keep the port refused. | `test_connection_that_another_user_has_accepted_blocks_the_port` |
 | The Python client refused a port that a NAT rule redirects. | A port without a listener is accepted if a connection succeeds. | `test_port_that_connects_without_a_listed_socket_gets_transfers` |
+| Lookups and listings showed that user a sender and an id. | Both clients check the server for them too. | The Rust test above, and `test_listener_of_another_user_gets_no_lookup` |
+| The Python client sent a transfer unchecked when it asked further validators to confirm an expiry. | Every call with a request passes the check. | The same code path as the lookup |

@@ -13,7 +13,10 @@ The short wait now applies only once two thirds of the list are ready. Below tha
 
 Cost: if over a third of a list is silent, as one of two nodes is, a new client's first answer takes 5 s.
 
-**This is open in part.** If two thirds of a reader's list are hostile and hold a quorum of retired shares, the rest must still answer within the short wait. That reader gets exactly the messages of an unchanged network with f silent validators, so only a wait for every such network could tell them apart. A current genesis file excludes it.
+The Rust check also dropped every answer after the short wait, so a node that was always slower than that was never heard. And both clients then trusted the keys that they had learned, so its true handover no longer stopped them.
+They now go on reading the late answers for 5 s, and trust a learned key only afterwards. A slow node therefore ends the deception within 5 s of the first read, which `slow_node_retires_the_key_that_a_quorum_of_the_list_has_shown` and `slow_node_reveals_the_rival_handover_that_a_quorum_of_the_list_has_shown` test.
+
+**This is open in part.** If two thirds of a reader's list are hostile and hold a quorum of retired shares, the first answers are right only if the rest reply within the short wait. That reader gets exactly the messages of an unchanged network with f silent validators, so only a wait for every such network could tell them apart. A current genesis file excludes it.
 
 Tests: `reader_awaits_slow_nodes_while_half_of_its_list_shows_a_retired_key`, and in Python `test_slow_nodes_are_awaited_while_half_of_the_list_shows_a_retired_key`.
 `known_issue_reader_awaits_a_slow_node_while_a_quorum_of_its_list_shows_a_retired_key` shows what remains.

@@ -1,11 +1,32 @@
-# Retired shares forge receipts at their own heights
+# Retired shares forged receipts at their own heights (open for offline verifiers)
 
-**This is open.** A model that read [the design of fresh keys](../fresh-group-keys.md) found it. A height selects its key, so a quorum of retired shares can certify another header for any height below their handover.
-One listed node with those shares makes a client with a current genesis file accept it. `known_issue_retired_key_forges_no_receipt_at_one_of_its_own_heights` shows that.
+A model that read [the design of fresh keys](../fresh-group-keys.md) found it. A height selects its key, so a quorum of retired shares can certify another header for any height below their handover.
+One listed node with those shares made a client with a current genesis file accept it.
 
-## The attempt
+## The fix
 
-Every online read of the Rust client passes `check_header`. I made it require, for a height of a retired key, the same header from f + 1 listed nodes whose members have not left. That refused the forged receipt. It failed in three other ways.
+Both clients accept such a header only with a hash chain to an *anchor*: the handover that the next trust row pins, or a header that f + 1 listed members serve. That covers submissions, lookups, listings, searches and followers, and so gateways, observers, the sink and ledgers.
+
+| Case | Requests |
+|---|---|
+| Within 16 blocks of an anchor, as every receipt around a handover is | The headers in between, from one node |
+| A single older header | That header from f + 1 members |
+| A follower | One header from f + 1 members for up to 1,024 blocks, and the headers in between from one node |
+| Too few members store it | Every header from the handover down. Each range verifies at once, so nodes can take turns, and the digest of every 1,024th header is kept. |
+
+`StreamBlocks` has the new field `is_header_only`. Earlier validators ignore it and send whole blocks, so a range shrinks while it takes over a second.
+
+Three mistakes were found on the way. An observer probed a later block with a follower of one source, and a lone source is trusted. A search confirmed each header within the second that the other nodes get once f + 1 have pruned it, which no long chain fits.
+And a submission confirmed a header before it had matched the receipt to its transfer, so any validator could have made the client open f + 1 connections for each answer.
+
+**Cost.** The first read of a retired block needs up to two more rounds of requests. From a single holder, it needs all headers up to the handover: a follower waits, and other reads fail after 15 s and continue when repeated.
+A block that fewer than f + 1 members store, below a gap in every node's log, can be read only from a node that is listed alone.
+
+**Tests.** `history.rs` in `morrow-client`, and `test_history.py`. Following 500 retired blocks takes under 100 calls.
+
+## The first attempt
+
+I first made `check_header` require, for a height of a retired key, the same header from f + 1 listed nodes whose members have not left. That refused the forged receipt. It failed in three other ways.
 
 | Following 500 empty blocks of a retired key, from mock nodes on loopback, one run each | Before | With the check |
 |---|---|---|
@@ -16,11 +37,11 @@ Every online read of the Rust client passes `check_header`. I made it require, f
 - `one_reachable_node_of_a_running_network_suffices` failed. A bank that reaches only its own validator, or a block that only one archive still has, would give no receipt at all. Accepting after a timeout would return the forgery exactly where the honest nodes have pruned.
 - It does nothing for `morrow verify` or any other offline verifier, and a header's source is known only from the node list.
 
-So I removed it, and did not port it to Python.
+The hash chain answers the first two points.
 
-## The design that would close it
+## What is open
 
-The current key must certify the history.
+`morrow verify` and other offline verifiers have nobody to ask, which `known_issue_offline_verifier_refuses_a_forged_receipt_of_a_retired_key` shows. The current key must certify the history.
 
 1. Validators keep a Merkle mountain range over all header digests, and each header commits to its root. That changes the header, so it needs a protocol version. Old logs get their root once, from f + 1 holders of the headers.
 2. A trust row already pins its handover's header, and so would pin the root of all earlier heights.
@@ -28,4 +49,4 @@ The current key must certify the history.
 4. A follower needs one path for each stretch that it buffers, because headers are chained.
 5. A stored receipt has no path, so its holder fetches one after each change of keys, or keeps the proof that it had the receipt before.
 
-That is a new header, receipt and API version, with both clients and the archive. Until then, the erasure of retired shares is the only defense.
+That is a new header, receipt and API version, with both clients and the archive. Until then, only the erasure of retired shares protects an offline verifier.

@@ -12,6 +12,9 @@ A model that tested upgrades found it. After a restore of all validators under 0
 
 **Cost.** On such a log, an example ledger without stored block times needs a backup or a replay after a withdrawal. Up to 64 further segments in the genesis file, and a read of all timestamps in `prepare` and `approve`. Approvers of release 0.5.0 refuse such a proposal.
 
-**Open.** Nothing tells the admins that they need a generation. A gap whose timestamps a release before 0.4.0 has pruned stays undetected, and so does one across which block time did not jump.
+**Online readers.** The segments miss a gap whose timestamps were pruned, and one across which block time did not jump. So below a generation with segments, both clients now [confirm each header](retired-shares-forge-old-receipts.md) by a hash chain or by f + 1 members, which no abandoned block passes. `block_of_a_recovery_that_the_segments_miss_is_refused` tests that in both.
+
+**Open.** An offline verifier still accepts the receipts of such a gap. Without the blocks and their timestamps, the validators store the same as if the abandoned block had been kept, so no document that they sign can tell the two apart. Excluding every height without a timestamp would void the true receipts there for good.
+Nothing tells the admins that they need a generation.
 
 **Test.** `generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned`. The expected failure `known_issue_generation_excludes_the_blocks_of_an_unlisted_recovery_without_timestamps` shows the gap without timestamps.

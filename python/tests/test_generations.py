@@ -152,6 +152,34 @@ def test_last_block_of_an_unready_node_confirms_nothing(mock: MockNetwork) -> No
         next(mock.create_client().follow(1, 1, unavailable_timeout_s=1))
 
 
+def test_new_block_needs_a_recent_report_of_a_ready_node(mock: MockNetwork) -> None:
+    def follow_new_block() -> None:
+        mock.log.start_ms = int(time.time() * 1000)
+        block = mock.log.append_block([])
+        serve_log(mock, mock.validators)
+        assert next(client.follow(block.header.height, unavailable_timeout_s=1)) == block
+
+    client = mock.create_client()
+    for validator in mock.validators[1:]:
+        validator.server.stop(None).wait()
+    follow_new_block()
+    mock.validators[0].status.is_ready = False
+    time.sleep(1.1)
+    with pytest.raises(UnavailableError, match="too few"):
+        follow_new_block()
+    mock.validators[0].status.is_ready = True
+    follow_new_block()
+
+
+def test_wrong_local_clock_does_not_repeat_the_wait_for_a_silent_node(mock: MockNetwork) -> None:
+    mock.log.start_ms = int(time.time() * 1000) - 5000
+    mock.log.append_block([])
+    serve_log(mock, mock.validators)
+    mock.validators[1].status_delay_s, started_at = 6, time.monotonic()
+    assert mock.create_client(2).check_generation()
+    assert time.monotonic() - started_at < 4
+
+
 def test_log_that_lists_a_recovery_is_refused_until_it_has_a_generation(mock: MockNetwork) -> None:
     append_old_blocks(mock)
     mock.log.lane_indexes = [0] * (4 + 8) + [0, 3, 1000]
@@ -259,6 +287,28 @@ def test_slow_nodes_are_awaited_while_half_of_the_list_shows_a_retired_key(
     for validator in mock.validators[:2]:
         validator.streamer = create_streamer(forged.blocks)
     assert next(client.follow(block.header.height)) == expected
+
+
+def test_slow_node_reveals_the_rival_handover_of_a_quorum_of_the_list(mock: MockNetwork) -> None:
+    mock.log.network = pickle.loads(pickle.dumps(mock.log.network))
+    client, forged = mock.create_client(), FakeLog()
+    mock.log.network = pickle.loads(pickle.dumps(mock.log.network))
+    forged.append_block([])
+    for validator, handover in zip(mock.validators, [replace_key(forged)] * 3, strict=False):
+        validator.handover, validator.status.epoch = handover, 1
+    slow = mock.validators[3]
+    slow.handover, slow.status.epoch, slow.status_delay_s = replace_key(mock.log), 1, 1.5
+    mock.set_streamers(create_streamer([*forged.blocks, forged.append_block([])]))
+    blocks, deadline = client.follow(3), time.monotonic() + 20
+
+    def read_until_stopped() -> None:
+        next(blocks)
+        while time.monotonic() < deadline:
+            client.check_generation()
+            time.sleep(0.05)
+
+    with pytest.raises(StoppedError, match="misused"):
+        read_until_stopped()
 
 
 def test_client_of_an_abandoned_epoch_stops_at_the_new_generation(mock: MockNetwork) -> None:

@@ -72,29 +72,29 @@ class UnverifiedSubmission:
 
 
 class VirtualNetwork:
-    def __init__(self) -> None:
+    def __init__(self, validator_count: int) -> None:
         self.step = self.submitted_count = 0
         # From a block's cut to its receipts.
         self.commit_delay_s = 0.25
         self.is_stalled = False
         self.censors: set[int] = set()
-        self.free_at = [0.0] * VALIDATOR_COUNT
+        self.free_at = [0.0] * validator_count
         self.calls_by_step = defaultdict[int, list[VirtualCall]](list)
         # The channels carry no call, so they never connect.
         self.connections = [
             Connection(Node(index, f"http://127.0.0.1:{index + 1}"), bytes(32))
-            for index in range(VALIDATOR_COUNT)
+            for index in range(validator_count)
         ]
         parameters = SimpleNamespace(block_interval_ms=1000, delay_bound_ms=100)
         membership = SimpleNamespace(
-            latest=SimpleNamespace(parameters=parameters, identities=range(VALIDATOR_COUNT)),
+            latest=SimpleNamespace(parameters=parameters, identities=range(validator_count)),
             network=SimpleNamespace(is_development=True, trust=SimpleNamespace(epoch=0)),
             stop_error=None,
             is_outdated_by=lambda _: False,
         )
         epochs: Any = SimpleNamespace(membership=membership, refresh_parameters=lambda: None)
         epochs.generation_check = SimpleNamespace(needs_receipt_check=lambda *_: False)
-        router = Router(VALIDATOR_COUNT, 0.1, 1.8)
+        router = Router(validator_count, 0.1, 1.8)
         self.dispatcher = SubmitDispatcher(
             self.connections, epochs, router, None, sheds_overload=True
         )
@@ -142,8 +142,8 @@ class VirtualNetwork:
 
 
 @pytest.fixture
-def network() -> Iterator[VirtualNetwork]:
-    network = VirtualNetwork()
+def network(request: pytest.FixtureRequest) -> Iterator[VirtualNetwork]:
+    network = VirtualNetwork(getattr(request, "param", VALIDATOR_COUNT))
     clock = SimpleNamespace(monotonic=network.get_time)
 
     def start_call(connection: Connection, _: str, __: bytes, timeout_s: float) -> VirtualCall:
@@ -214,3 +214,15 @@ def test_overload_is_shed_although_late_receipts_suspend_every_validator(
     network.commit_delay_s = 2
     network.run_load(15, VALIDATOR_COUNT * LANE_RATE * 3 // 2)
     assert network.get_longest_wait_s() < 5
+
+
+@pytest.mark.parametrize("network", [31], indirect=True)
+def test_backlog_of_a_stall_does_not_collect_at_censors(network: VirtualNetwork) -> None:
+    network.censors = set(range(1, 30, 3))
+    network.run_load(6, 200)
+    network.is_stalled = True
+    network.run_load(12, 200)
+    network.is_stalled = False
+    # Without censors, the backlog drains within 4.5 s.
+    network.run_load(7, 200)
+    assert network.get_longest_wait_s() < 7

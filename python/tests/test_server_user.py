@@ -68,8 +68,7 @@ def test_port_that_connects_without_a_listed_socket_gets_transfers(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a socket of another user needs root")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-def test_known_issue_listener_of_another_user_gets_no_lookup(mock: MockNetwork) -> None:
+def test_listener_of_another_user_gets_no_lookup(mock: MockNetwork) -> None:
     proxy, transfer = Proxy(mock.validators[0].node), mock.log.create_transfer(0)
     proxy.set_owner(OTHER_USER_ID)
     network = replace(mock.log.network, is_development=False)

@@ -209,7 +209,10 @@ impl Observer {
             let Some(height) = get_claim(source).await else {
                 continue;
             };
-            let mut follower = self.create_follower(vec![source.clone()], height, Some(height));
+            // A source that is listed alone would be trusted with a block of a retired key.
+            let others = sources.iter().filter(|it| !it.is_same_node(source));
+            let ordered = std::iter::once(source).chain(others).cloned().collect();
+            let mut follower = self.create_follower(ordered, height, Some(height));
             if let Ok(Ok(block)) = timeout(PROBE_BLOCK_TIMEOUT, follower.next_block()).await {
                 return block;
             }

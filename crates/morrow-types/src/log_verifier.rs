@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use morrow_crypto::{CertificateVerifier, Curve, Digest, GroupKey, GroupVerifier, KeyError};
 
+use crate::confirmed_digests::ConfirmedDigests;
 use crate::{
     Certificate, CertifiedHeader, ChangeError, ClockState, EpochRecord, Generation, Handover,
     Height, KeyLink, LogHeader, MAX_EARLIER_LINKS, MAX_ID_LEAD_MS, Network, ProofError, Subject,
@@ -73,6 +74,7 @@ struct PreparedTable {
     keys: BTreeMap<GroupKey, Arc<dyn CertificateVerifier>>,
     /// The highest epoch of the last row, or of a header that verifies under it.
     epoch: AtomicU64,
+    confirmed_digests: Mutex<ConfirmedDigests>,
 }
 
 impl PreparedTable {
@@ -88,7 +90,16 @@ impl PreparedTable {
             }
         }
         let epoch = table.get_last_row().epoch.into();
-        Ok(Self { table, keys, epoch })
+        Ok(Self {
+            table,
+            keys,
+            epoch,
+            confirmed_digests: Mutex::default(),
+        })
+    }
+
+    fn lock_confirmed_digests(&self) -> MutexGuard<'_, ConfirmedDigests> {
+        (self.confirmed_digests.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     fn verify_certified(&self, certified: &CertifiedHeader) -> Result<(), ProofError> {
@@ -317,8 +328,13 @@ impl LogVerifier {
 
     /// Records that the nodes have confirmed every key that was learned so far.
     pub fn trust_learned_keys(&self) {
+        self.trust_first_rows(self.count_rows());
+    }
+
+    /// Like [`Self::trust_learned_keys`], for the keys of the first `row_count` rows.
+    pub fn trust_first_rows(&self, row_count: usize) {
         self.trusted_row_count
-            .store(self.count_rows(), Ordering::Relaxed);
+            .fetch_max(row_count, Ordering::Relaxed);
     }
 
     /// Returns the table without the keys that were learned since [`Self::trust_learned_keys`].
@@ -333,6 +349,29 @@ impl LogVerifier {
         let state = self.get_state();
         let row = state.table.get_last_row();
         row.epoch <= epoch && row.group_key != group_key
+    }
+
+    /// If a header at `height` needs a confirmation, returns the lowest height from there on whose header
+    /// is known to be in the log, with its digest. The next row pins one such header.
+    pub fn find_confirmed_digest(&self, height: Height) -> Option<(Height, Digest)> {
+        let state = self.get_state();
+        let table = &state.table;
+        if !table.needs_confirmation(height) {
+            return None;
+        }
+        let row = table.get_next_row(height)?;
+        let confirmed = state.lock_confirmed_digests().find_next(height);
+        (confirmed.filter(|it| it.0 < row.first_height))
+            .or(Some((row.first_height.minus(1), row.previous)))
+    }
+
+    /// Records that the log has the headers with `digests`. A change of the table discards them.
+    pub fn add_confirmed_digests(&self, digests: impl IntoIterator<Item = (Height, Digest)>) {
+        let state = self.get_state();
+        let mut confirmed = state.lock_confirmed_digests();
+        for (height, digest) in digests {
+            confirmed.insert(height, digest);
+        }
     }
 
     /// Reads the early ids from the `lane_indexes` of a row's last block. Any other is ignored.
@@ -401,6 +440,7 @@ impl Clone for LogVerifier {
             table: state.table.clone(),
             keys: state.keys.clone(),
             epoch: state.epoch.load(Ordering::Relaxed).into(),
+            confirmed_digests: Mutex::default(),
         };
         Self {
             load_key: self.load_key.clone(),

@@ -234,6 +234,14 @@ impl TrustTable {
         })
     }
 
+    /// Returns whether a header at `height` can verify although the log lacks it. Retired shares can
+    /// certify one, and `kept_segments` can miss a recovery of a release before 0.4.0.
+    pub fn needs_confirmation(&self, height: Height) -> bool {
+        let index = self.find_row_index(height);
+        self.rows[index].group_key != self.get_last_row().group_key
+            || (self.rows[index + 1..].iter()).any(|row| !row.kept_segments.is_empty())
+    }
+
     /// Returns whether `header` is the handover that has introduced the key of a row.
     pub fn lists_handover(&self, header: &LogHeader) -> bool {
         let row = self.get_row(header.height.plus(1));

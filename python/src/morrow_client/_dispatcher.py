@@ -132,7 +132,7 @@ class Dispatcher(ABC, Generic[Item, Result]):
                 self._handle_completed_calls(0 if start_count else _TICK_S)
                 if time.monotonic() >= next_tick:
                     self._update_timing()
-                    self._epochs.generation_check.key_check.start_check()
+                    self._epochs.generation_check.start_due_checks()
                     for pending in list(self._pending.values()):
                         self._advance_request(pending)
                     next_tick = time.monotonic() + _TICK_S
@@ -238,7 +238,10 @@ class Dispatcher(ABC, Generic[Item, Result]):
         checker = self._epochs.generation_check
         if not checker.needs_receipt_check(header, created_ms):
             return False
-        future = checker.start_receipt_check(connection, decode_certified(header), created_ms)
+        if not checker.history_check.is_confirmed((certified := decode_certified(header)).header):
+            # Otherwise a validator could make the client ask f + 1 members about any old block.
+            pending.request.verify_inclusion(receipt)
+        future = checker.start_receipt_check(connection, certified, created_ms)
         pending.unchecked[connection] = answer
         self._add_call(pending, connection, Call(future, call.started_at))
         return True
@@ -249,7 +252,7 @@ class Dispatcher(ABC, Generic[Item, Result]):
         answer = pending.unchecked.pop(connection)
         if call.future.result():
             return pending.request.handle_answer(connection.index, answer)
-        detail = f"{connection.url}: its receipt's group key or generation is unconfirmed"
+        detail = f"{connection.url}: its receipt's header, group key or generation is unconfirmed"
         pending.request.last_failure = Unknown(UnknownCause.NO_ANSWER, detail)
         return RetryAction.RETRY_LATER
 
@@ -366,19 +369,24 @@ class Dispatcher(ABC, Generic[Item, Result]):
         now: float,
         expiry: proto.TransferResult | None = None,
     ) -> None:
-        timeout_s = self._get_call_timeout_s()
         if expiry is None:
-            future = connection.start_call(self._method_name, pending.request.message, timeout_s)
+            future = self._send_message(connection, self._method_name, pending.request.message)
         else:
-            future = connection.start_call("GetStatus", b"", timeout_s)
+            future = connection.start_call("GetStatus", b"", self._get_call_timeout_s())
         self._add_call(pending, connection, Call(future, now, expiry))
 
-    def _fail_call(
-        self, pending: Pending[Result], connection: Connection, error: Exception
-    ) -> None:
+    def _send_message(
+        self, connection: Connection, method_name: str, message: bytes
+    ) -> "grpc.Future[bytes] | Future[bool]":
+        """The call fails without a request if an untrusted local user would get `message`."""
+        network = self._epochs.membership.network
+        check = None if network.is_development else connection.server_user_check
+        connection.check_open()
+        if check is None or not (problem := check.find_problem()):
+            return connection.start_call(method_name, message, self._get_call_timeout_s())
         future = Future[bool]()
-        future.set_exception(error)
-        self._add_call(pending, connection, Call(future, time.monotonic()))
+        future.set_exception(ServerUserError(problem))
+        return future
 
     def _add_call(self, pending: Pending[Result], connection: Connection, call: Call) -> None:
         pending.calls[connection] = call

@@ -15,11 +15,13 @@ from ._proto import morrow_pb2 as proto
 from ._stream_race import BlockReader, StreamRace, keep_readers
 from .chain import Block, ChainVerifier
 from .errors import ProofError, UnavailableError
+from .header import Header
 
 _LOGGER = logging.getLogger("morrow_client")
 _RETRY_DELAY_S = 0.25
 _UNCONFIRMED_REASON = (
-    "too few nodes confirm its group key and its generation; to trust one node, list it alone"
+    "too few nodes confirm its group key and its generation, or its header if that key is retired; "
+    "to trust one node, list it alone"
 )
 
 
@@ -49,7 +51,7 @@ class Follower:
         # In the order of their next turns, so the validator in use is last.
         self._connections = list(connections)
         self._chain = ChainVerifier(epochs.membership.network, from_height)
-        self._to_height = to_height
+        self._from_height, self._to_height = from_height, to_height
         self._unavailable_timeout_s = unavailable_timeout_s
         self._readers: list[BlockReader] = []
         # The time spent on the stream that the blocks' timestamps do not account for. A timeout
@@ -61,6 +63,8 @@ class Follower:
         self._previous_timestamp_ms = 0
         self._lag_probe = LagProbe(epochs.membership)
         self._failures = _Failures()
+        # When the next block was first found to be forged.
+        self._forged_at: float | None = None
 
     def iter_blocks(self) -> Generator[Block, None, None]:
         try:
@@ -75,7 +79,7 @@ class Follower:
         return (2 * parameters.block_interval_ms + 20 * parameters.delay_bound_ms) / 1000
 
     def _read_block(self) -> Block | None:
-        """Returns `None` if a key that was learned meanwhile excludes the block."""
+        """Returns `None` if the block is forged, or a newly learned key excludes it."""
         self._failures = _Failures()
         self._generation_check.key_check.start_check()
         network = self._epochs.membership.network
@@ -85,10 +89,14 @@ class Follower:
         except UnavailableError:
             self._generation_check.check_generation()
             raise
-        while not self._generation_check.confirm_block(block.header.timestamp_ms):
-            if time.monotonic() - received_at >= self._unavailable_timeout_s:
-                raise UnavailableError(f"block {block.header.height}: {_UNCONFIRMED_REASON}")
-            time.sleep(_RETRY_DELAY_S)
+        try:
+            while not self._confirm_header(block.header):
+                if time.monotonic() - received_at >= self._unavailable_timeout_s:
+                    raise UnavailableError(f"block {block.header.height}: {_UNCONFIRMED_REASON}")
+                time.sleep(_RETRY_DELAY_S)
+        except ProofError as error:
+            self._discard_forged_block(error)
+            return None
         try:
             if network.trust.rows is not rows:
                 block.certified.verify(network)
@@ -97,6 +105,31 @@ class Follower:
             return None
         self._record_block(block, started_at, received_at)
         return block
+
+    def _confirm_header(self, header: Header) -> bool:
+        """Raises `ProofError` if retired shares have forged it."""
+        check = self._generation_check
+        if not check.confirm_block(header.timestamp_ms):
+            return False
+        if check.history_check.is_confirmed(header):
+            return True
+        # It doubles with each confirmation, so a short read confirms few headers in vain.
+        read_ahead = header.height - self._from_height
+        if self._to_height is not None:
+            read_ahead = min(read_ahead, self._to_height - header.height)
+        # A long hash chain outlasts the check of the generation.
+        is_in_log = check.history_check.confirm_header(header, read_ahead)
+        return is_in_log and check.confirm_block(header.timestamp_ms)
+
+    def _discard_forged_block(self, error: ProofError) -> None:
+        source = self._readers[0].stream.connection
+        keep_readers(self._readers, [])
+        self._move_to_end(source)
+        self._forged_at = self._forged_at or time.monotonic()
+        if time.monotonic() - self._forged_at >= self._unavailable_timeout_s:
+            raise UnavailableError(f"{source.url}: {error}") from None
+        _LOGGER.warning("%s: %s", source.url, error)
+        time.sleep(_RETRY_DELAY_S)
 
     def _receive_block(self, started_at: float) -> Block:
         height, membership = self._chain.next_height, self._epochs.membership
@@ -169,7 +202,7 @@ class Follower:
 
     def _record_block(self, block: Block, started_at: float, received_at: float) -> None:
         (reader,), header = self._readers, block.header
-        self._chain = copy.copy(reader.chain)
+        self._chain, self._forged_at = copy.copy(reader.chain), None
         if reader.stream.started_at >= started_at:
             self._move_to_end(reader.stream.connection)
             self._lag_s, self._catch_up_lag_s, started_at = 0.0, 0.0, reader.stream.started_at

@@ -1,6 +1,7 @@
 """Asks the listed nodes whether the client's generation has ended.
 
 Withdrawn blocks still verify under the previous genesis file, so an old block waits for a check.
+One looks new while the local clock passes its time, so a new block needs a node that is ready.
 The rules are those of the Rust client, which `journal/client-rules.md` describes.
 """
 
@@ -15,10 +16,11 @@ from contextlib import suppress
 from functools import partial
 
 from ._block_time import fetch_first_chunk
-from ._connection import Connection
+from ._connection import Connection, decode_certified
 from ._documents import Generation, decode_generation, get_last_early_ms
 from ._group_keys import fetch_latest_handover, fetch_missing_keys
 from ._hedging import FETCH_ERRORS, ask_validators, start_thread
+from ._history_check import HistoryCheck
 from ._key_check import KeyCheck
 from ._membership import Membership
 from ._proto import morrow_pb2 as proto
@@ -34,8 +36,14 @@ _MAX_CHECK_LIFETIME_S = 30.0
 # How long a check with too few answers serves other callers.
 _FAILED_CHECK_LIFETIME_S = 0.25
 _CALL_TIMEOUT_S = 5.0
+# How long the others are awaited once a ready node has a block that a clock error could explain.
+_SKEWED_TIP_TIMEOUT_S = 1.0
 # How long a later handover is awaited before the client stops.
 _HANDOVER_TIMEOUT_S = 2.0
+# How long a new block waits for a ready node before a whole check starts.
+_READY_NODE_TIMEOUT_S = 0.3
+# How long a receipt of a retired key waits for its hash chain.
+_HISTORY_TIMEOUT_S = 15.0
 # While no block arrives, this many random nodes are asked at this interval.
 _POLL_NODE_COUNT = 3
 _POLL_INTERVAL_S = 1.0
@@ -48,6 +56,12 @@ class GenerationCheck:
         self._membership = membership
         self._connections = connections
         self.key_check = KeyCheck(membership, connections, self._check_node)
+        self.history_check = HistoryCheck(membership, connections)
+        # When a node of the client's generation last reported that it is ready.
+        self._ready_at = self._searched_at = -math.inf
+        # The latest search for such a node.
+        self._search: Future[None] | None = None
+        self._search_lock = threading.Lock()
         # The later generation that each node has last reported and served, unverified.
         self._reported: dict[Connection, Generation] = {}
         self._check_lock = threading.Lock()
@@ -58,8 +72,35 @@ class GenerationCheck:
 
     def is_known_current(self, timestamp_ms: int) -> bool:
         """Returns whether a block of that time needs no check."""
-        age_s = min(abs(time.time() - timestamp_ms / 1000), time.monotonic() - self._confirmed_at)
-        return age_s <= self._get_lifetime_s() and self.key_check.is_confirmed()
+        is_confirmed = time.monotonic() - self._confirmed_at <= self._get_lifetime_s()
+        is_live = self._is_new(timestamp_ms) and self._has_ready_node()
+        return (is_confirmed or is_live) and self.key_check.is_confirmed()
+
+    def start_due_checks(self) -> None:
+        """Renews the checks in the background, so that a new receipt need not wait for them."""
+        self.key_check.start_check()
+        due_at = max(self._ready_at, self._searched_at) + self._get_lifetime_s() / 2
+        if time.monotonic() >= due_at and self.key_check.is_confirmed():
+            self._start_search()
+
+    def _is_new(self, timestamp_ms: int) -> bool:
+        return abs(time.time() - timestamp_ms / 1000) <= self._get_lifetime_s()
+
+    def _has_ready_node(self) -> bool:
+        """An honest node whose generation has ended is not ready. A lone listed node is trusted."""
+        age_s = time.monotonic() - self._ready_at
+        return len(self._connections) == 1 or age_s <= self._get_lifetime_s()
+
+    def _start_search(self) -> "Future[None]":
+        with self._search_lock:
+            if self._search is None or self._search.done():
+                self._searched_at = time.monotonic()
+                self._search = start_thread(self._find_ready_node)
+            return self._search
+
+    def _find_ready_node(self) -> None:
+        if len(self._connections) > 1:
+            any(it.is_ready for it in ask_validators(self._connections, self._check_node))
 
     def confirm_block(self, timestamp_ms: int) -> bool:
         """Returns whether a block of that time may be used, or raises `StoppedError`.
@@ -67,6 +108,9 @@ class GenerationCheck:
         Verify the block after this call, because it can retire the block's key.
         """
         has_keys = self.key_check.confirm_keys()
+        if has_keys and self._is_new(timestamp_ms) and not self.is_known_current(timestamp_ms):
+            wait([self._start_search()], _READY_NODE_TIMEOUT_S)
+            self._membership.require_running()
         return (self.is_known_current(timestamp_ms) or self.check_generation()) and has_keys
 
     def check_generation(self) -> bool:
@@ -96,6 +140,7 @@ class GenerationCheck:
             header.view >> VIEW_BITS > trust.epoch
             or not self.is_known_current(header.timestamp_ms)
             or trust.postdates_key(header.height, created_ms)
+            or not self.history_check.is_confirmed(decode_certified(header).header)
         )
 
     def start_receipt_check(
@@ -125,13 +170,21 @@ class GenerationCheck:
     def _check_receipt(
         self, source: Connection, certified: CertifiedHeader, created_ms: int
     ) -> bool:
-        with suppress(*FETCH_ERRORS):
+        """Raises `ProofError` if the header is forged."""
+        header = certified.header
+        try:
             if not fetch_missing_keys(self._membership, source, certified):
                 self._check_node(source)
-            elif self.confirm_block(certified.header.timestamp_ms):
-                self._fetch_early_ids(source, certified.header.height, created_ms)
-                return True
-        return False
+                return False
+            if not self.confirm_block(header.timestamp_ms):
+                return False
+            self._fetch_early_ids(source, header.height, created_ms)
+        except FETCH_ERRORS:
+            return False
+        if self.history_check.is_confirmed(header):
+            return True
+        certified.verify(self._membership.network)
+        return self.history_check.confirm_header(header, timeout_s=_HISTORY_TIMEOUT_S)
 
     def _fetch_early_ids(self, source: Connection, height: int, created_ms: int) -> None:
         """Reads the last block of the key of `height`, if only an early id has `created_ms`."""
@@ -152,21 +205,23 @@ class GenerationCheck:
 
     def _query_nodes(self) -> bool:
         """Returns whether a new block, or more nodes than can be hostile, are in the generation."""
-        answer_count, ready_count, has_recent_tip = 0, 0, False
+        answer_count, ready_count, deadline = 0, 0, math.inf
         fault_count = max(1, get_fault_count(len(self._connections)))
 
-        def has_stopped() -> bool:
-            return self._membership.stop_error is not None
+        def is_done() -> bool:
+            return self._membership.stop_error is not None or time.monotonic() >= deadline
 
-        for status, tip_age_s in ask_validators(self._connections, self._query_node, has_stopped):
+        for status, tip_age_s in ask_validators(self._connections, self._query_node, is_done):
             answer_count += bool(status.network_id)
             ready_count += status.is_ready
             # It allows for an error of the local clock, once every node has had its chance.
-            has_recent_tip |= status.is_ready and tip_age_s <= _MAX_CHECK_LIFETIME_S
+            if status.is_ready and tip_age_s <= _MAX_CHECK_LIFETIME_S:
+                deadline = min(deadline, time.monotonic() + _SKEWED_TIP_TIMEOUT_S)
             # The last block of a stopped node looks new whenever the local clock passes its time.
             is_live = status.is_ready and tip_age_s <= self._get_lifetime_s()
             if is_live or ready_count > fault_count:
                 return True
+        has_recent_tip = deadline < math.inf
         return has_recent_tip or answer_count > fault_count or len(self._connections) == 1
 
     def _query_node(self, connection: Connection) -> tuple[proto.GetStatusResponse, float]:
@@ -187,6 +242,8 @@ class GenerationCheck:
         row = membership.network.trust.rows[-1]
         if (status.generation or membership.network.id) == row.generation:
             self._reported.pop(connection, None)
+            if status.is_ready:
+                self._ready_at = time.monotonic()
             return status
         generation = decode_generation(
             connection.fetch_generation(_CALL_TIMEOUT_S, row.min_timestamp_ms)

@@ -23,6 +23,7 @@ def ask_validators(
     connections: Sequence[Connection],
     fetch: Callable[[Connection], _Value],
     is_done: Callable[[], bool] = lambda: False,
+    hedge_delay_s: float = _HEDGE_DELAY_S,
 ) -> Iterator[_Value]:
     """Yields the successful results as they arrive, starting with the preferred validator."""
     running, asked_count = set[Future[_Value]](), 0
@@ -30,7 +31,7 @@ def ask_validators(
         group = connections[asked_count : 2 * asked_count + 1]
         running |= {start_thread(partial(fetch, connection)) for connection in group}
         asked_count += len(group)
-        completed, running = wait(running, _HEDGE_DELAY_S, FIRST_COMPLETED)
+        completed, running = wait(running, hedge_delay_s, FIRST_COMPLETED)
         for future in completed:
             if not isinstance(future.exception(), FETCH_ERRORS):
                 yield future.result()

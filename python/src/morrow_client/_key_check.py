@@ -19,6 +19,7 @@ from ._membership import Membership
 from ._proto import morrow_pb2 as proto
 from .errors import ProofError, StoppedError
 from .network import get_fault_count
+from .trust import TrustRow
 
 # How long a check holds. A client in use repeats it after half of this time, in the background.
 _CHECK_LIFETIME_S = 60.0
@@ -94,8 +95,20 @@ class KeyCheck:
         if proof_count > get_fault_count(len(answers)):
             self._confirmed_at = self._started_at
         if proof_count > fault_count and not self._membership.stop_error:
-            trust.trusted_rows, self._confirmed_epoch = trust.rows, trust.epoch
             self._due_at = self._started_at + _CHECK_LIFETIME_S / 2
+            start_thread(partial(self._trust_keys, calls, trust.rows, trust.epoch))
+
+    def _trust_keys(
+        self, calls: "set[Future[bool | None]]", rows: tuple[TrustRow, ...], epoch: int
+    ) -> None:
+        """First awaits `calls`, because a slow node can still reveal a conflict with `rows`."""
+        wait(calls, _CALL_TIMEOUT_S)
+        trust = self._membership.network.trust
+        if not self._membership.stop_error:
+            trust.trusted_rows, self._confirmed_epoch = (
+                max(trust.trusted_rows, rows, key=len),
+                epoch,
+            )
 
     def _query_keys(self, connection: Connection) -> bool | None:
         """Adopts the node's keys, and returns whether it is ready, if it proves them."""

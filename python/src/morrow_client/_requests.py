@@ -88,7 +88,8 @@ class Request(ABC, Generic[Result]):
             self.claimants |= {signature.identity}
         return is_valid
 
-    def _verify_receipt(self, message: proto.Receipt) -> Receipt:
+    def verify_inclusion(self, message: proto.Receipt) -> Receipt:
+        """Raises `FormatError` or `ProofError` unless it proves a transfer with this id."""
         receipt = decode_receipt(message)
         if (receipt.transfer.fields.sender, receipt.transfer.fields.id) != (
             self._sender,
@@ -96,6 +97,10 @@ class Request(ABC, Generic[Result]):
         ):
             raise ProofError("the receipt is for another sender or id")
         receipt.verify(self._network)
+        return receipt
+
+    def _verify_receipt(self, message: proto.Receipt) -> Receipt:
+        receipt = self.verify_inclusion(message)
         # Retired shares can backdate a new transfer into one of their own heights.
         if self._network.trust.postdates_key(receipt.height, receipt.transfer.fields.created_ms):
             raise ProofError("the receipt's group key was retired before the id's creation time")

@@ -7,8 +7,8 @@ are named by their position in the client's order, in which the preferred one is
 import math
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import dataclass, field
 from itertools import chain
 from statistics import median_high
 
@@ -26,6 +26,11 @@ _PROBE_INTERVAL = 512
 _PREFERRED_QUEUE_COST = 1
 _UNPROVEN_COST = 2
 _QUEUE_COST = 3
+# It exceeds the sum of the costs above, so a validator with a stale call is a last choice.
+_WITHHOLDING_COST = 6
+# In a long stall, a validator other than the preferred one gets no more than this many open calls.
+# Honest validators refuse once they are full, so those that never answer would get all the rest.
+_MAX_STALL_CALLS = 8
 # A lag is remembered for this many times its length.
 _LAG_MEMORY_FACTOR = 200
 _BLOCK_HISTORY_LENGTH = 32
@@ -58,6 +63,8 @@ class _Link:
     # It left transfers unanswered while others delivered later ones, and has delivered none since.
     has_withheld: bool = False
     lag_forgotten_at: float = -math.inf
+    # The send time of each request that it holds, oldest first.
+    open_calls: dict[Hashable, float] = field(default_factory=dict)
 
     def get_lag(self, now: float) -> float:
         return max(0, self.lag_forgotten_at - now) / _LAG_MEMORY_FACTOR
@@ -99,6 +106,8 @@ class Router:
         self._updated_at = self._progress_at = self._on_time_sent_at = -math.inf
         self._saturated_at = self._blocked_at = self._period_started_at = -math.inf
         self._known_height = -1
+        # The start of the first call since the latest progress, so that an idle time is no stall.
+        self._waiting_since: float | None = None
         # Submissions less outcomes in the current period. A shed transfer does not count as an
         # outcome, or shedding would end the overload.
         self._backlog_growth = 0
@@ -158,6 +167,7 @@ class Router:
                 excess_lag_s / self._delay_bound_s
                 + _UNPROVEN_COST * (not link.is_proven or self._proven_count < _MIN_PROVEN_COUNT)
                 + _QUEUE_COST * (link.pacer.get_queue_state(now) is QueueState.FILLING)
+                + _WITHHOLDING_COST * self._has_stale_call(now, link)
             )
             if cost < best_cost:
                 best, best_cost = position, cost
@@ -204,6 +214,14 @@ class Router:
         self._links[position].sent_at = now
         self._links[position].pacer.record_send(now)
 
+    def record_call_start(self, now: float, position: int, request: Hashable) -> None:
+        self._links[position].open_calls[request] = now
+        if self._waiting_since is None:
+            self._waiting_since = now
+
+    def record_call_end(self, position: int, request: Hashable) -> None:
+        self._links[position].open_calls.pop(request, None)
+
     def record_withholding(self, position: int) -> None:
         self._links[position].has_withheld = True
 
@@ -216,7 +234,7 @@ class Router:
         """A new block or a confirmed expiry ends a stall."""
         for link in self._links if self._is_stalled(now) else [self._links[position]]:
             link.pacer.forget_outage()
-        self._progress_at = now
+        self._progress_at, self._waiting_since = now, None
 
     def record_receipt(self, now: float, position: int, sent_at: float, height: int) -> None:
         """Records any receipt, even one that the validator may have relayed or withheld."""
@@ -315,9 +333,18 @@ class Router:
             return QueueState.FULL
         return link.pacer.get_queue_state(now)
 
+    def _has_stale_call(self, now: float, link: _Link) -> bool:
+        """Returns whether the validator holds a stale request and has no recent receipt."""
+        stale_at = now - _STALE_FACTOR * self.attempt_timeout_s
+        return max(next(iter(link.open_calls.values()), now), link.delivered_at) <= stale_at
+
     def _iter_open(self, now: float) -> Iterator[int]:
         """Starts after the latest recipient, so that load spreads evenly over equal validators."""
+        stale_at = now - _STALE_FACTOR * self.attempt_timeout_s
+        is_long_stall = self._waiting_since is not None and self._waiting_since < stale_at
         for position in chain(range(self._cursor, len(self._links)), range(1, self._cursor)):
+            if is_long_stall and len(self._links[position].open_calls) >= _MAX_STALL_CALLS:
+                continue
             if self.has_capacity(now, position) and (
                 self._tokens >= 1 or not self._is_stall_probe(now, position)
             ):

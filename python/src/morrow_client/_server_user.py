@@ -1,4 +1,4 @@
-"""Keeps transfers from another local user who listens on the port of a stopped validator."""
+"""Keeps requests from another local user who listens on the port of a stopped validator."""
 
 import math
 import os
@@ -45,7 +45,7 @@ class ServerUserCheck:
         self._approved_listeners: list[_Socket] = []
 
     def find_problem(self) -> str | None:
-        """Returns why no transfer may be sent at present."""
+        """Returns why no request may be sent at present."""
         if (now := time.monotonic()) >= self._result[0] and _has_socket_tables():
             problem = self._inspect_listeners()
             self._result = now + (_REFUSAL_LIFETIME_S if problem else _APPROVAL_LIFETIME_S), problem
@@ -64,7 +64,7 @@ class ServerUserCheck:
         }:
             if not _is_trusted(user_id):
                 return (
-                    f"local user {user_id} serves that port, so no transfer is sent without TLS; "
+                    f"local user {user_id} serves that port, so no request is sent without TLS; "
                     f"if that user runs the validator, set {_USER_IDS_VARIABLE}={user_id}"
                 )
         self._approved_listeners = listeners

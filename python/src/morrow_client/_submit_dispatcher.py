@@ -14,7 +14,6 @@ from ._proto import morrow_pb2 as proto
 from ._request_queue import MAX_PENDING_REQUESTS
 from ._requests import RetryAction, Submission
 from ._router import PREFERRED, Router
-from ._server_user import ServerUserError
 from .network import Parameters
 from .outcome import Acknowledged, Conflict, Expired, Outcome, Unknown, UnknownCause
 from .transfer import Transfer
@@ -103,8 +102,7 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
     ) -> None:
         if not isinstance(batch := pending.request, Batch):
             return super()._start_call(pending, connection, now, expiry)
-        timeout_s = self._get_call_timeout_s()
-        future = connection.start_call("SubmitBatch", batch.encode_request(), timeout_s)
+        future = self._send_message(connection, "SubmitBatch", batch.encode_request())
         return self._add_call(pending, connection, Call(future, now, indexes=[*batch.remaining]))
 
     def _handle_response(
@@ -159,6 +157,8 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
     def _release_request(self, pending: Pending[Outcome]) -> None:
         with self._router.lock:
             self._router.record_outcome()
+            for connection in pending.calls:
+                self._router.record_call_end(self._connections.index(connection), pending)
             self._leave_window(pending)
 
     def _observe_answer(self, connection: Connection, answer: proto.TransferResult) -> None:
@@ -171,8 +171,11 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
 
     def _handle_call(self, pending: Pending[Outcome], connection: Connection) -> None:
         request, sent_at = pending.request, pending.calls[connection].started_at
+        router, position = self._router, self._connections.index(connection)
+        with router.lock:
+            router.record_call_end(position, pending)
         super()._handle_call(pending, connection)
-        router, now, position = self._router, time.monotonic(), self._connections.index(connection)
+        now = time.monotonic()
         if connection in pending.calls:
             return
         with router.lock:
@@ -319,9 +322,5 @@ class SubmitDispatcher(Dispatcher[Transfer, Outcome]):
             pending.is_in_window = True
             self._router.window.add_message(pending.request.message)
         self._router.record_send(now, position)
-        connection, network = self._connections[position], self._epochs.membership.network
-        check = None if network.is_development else connection.server_user_check
-        if check is not None and (problem := check.find_problem()):
-            self._fail_call(pending, connection, ServerUserError(problem))
-        else:
-            self._start_call(pending, connection, now)
+        self._router.record_call_start(now, position, pending)
+        self._start_call(pending, self._connections[position], now)

@@ -103,6 +103,14 @@ class TrustTable:
                 return True
         return False
 
+    def needs_confirmation(self, height: int) -> bool:
+        """Returns whether a header at `height` can verify although the log lacks it.
+
+        Retired shares can certify one, and `kept_segments` can miss a recovery before 0.4.0.
+        """
+        rows = self.rows[self._find_index(height) :]
+        return rows[0].group_key != rows[-1].group_key or any(it.kept_segments for it in rows[1:])
+
     def get_next_row(self, height: int) -> TrustRow | None:
         """Returns the row that directly follows the heights of the row of `height`, if any."""
         later_rows = reversed(self.rows[self._find_index(height) + 1 :])

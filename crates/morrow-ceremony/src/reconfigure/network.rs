@@ -70,8 +70,12 @@ impl RunningNetwork {
     pub(super) fn has_epoch_started(&self, epoch: u64) -> Result<bool> {
         let verifier = Arc::new(LogVerifier::new(self.genesis.to_trust_table()?)?);
         let (network, connectors) = (self.genesis.to_network(), self.connectors.clone());
-        let client =
-            Client::from_connectors(network, verifier, connectors, ClientConfig::default())?;
+        // It sends no transfer and no lookup.
+        let config = ClientConfig {
+            allows_any_server_user: true,
+            ..ClientConfig::default()
+        };
+        let client = Client::from_connectors(network, verifier, connectors, config)?;
         let deadline = Instant::now() + READINESS_TIMEOUT;
         run_future(async {
             loop {

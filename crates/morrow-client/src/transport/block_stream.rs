@@ -10,6 +10,7 @@ use morrow_types::BlockChunk;
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
 
+use super::connector::NodeKey;
 use super::epoch_tracker::EpochTracker;
 use super::{Connector, describe_error};
 use crate::{ChainVerifier, VerifiedBlock};
@@ -41,10 +42,10 @@ impl From<Status> for Failure {
 #[derive(Default)]
 pub struct FailureHistory {
     logged_urls: BTreeSet<String>,
-    /// The URLs that have failed since the latest stall or pause.
-    pub failed_in_round: BTreeSet<String>,
-    /// The URLs that have refused the block.
-    pub refused_by: BTreeSet<String>,
+    /// The nodes that have failed since the latest stall or pause.
+    pub failed_in_round: BTreeSet<NodeKey>,
+    /// The nodes that have refused the block.
+    pub refused_by: BTreeSet<NodeKey>,
     /// The URL and the reason of the latest failure other than a stall.
     pub last_error: (String, String),
     pub unavailable_since: Option<Instant>,
@@ -54,7 +55,7 @@ impl FailureHistory {
     pub fn record_failure(&mut self, connector: &Connector, failure: Failure) {
         let url = connector.get_url().to_owned();
         if matches!(failure, Failure::Refused(_)) {
-            self.refused_by.insert(url.clone());
+            self.refused_by.insert(connector.get_node_key());
         }
         let (Failure::Unavailable(reason) | Failure::Refused(reason)) = failure else {
             tracing::debug!(url, "block stream stalled");
@@ -62,7 +63,7 @@ impl FailureHistory {
             self.failed_in_round.clear();
             return;
         };
-        self.failed_in_round.insert(url.clone());
+        self.failed_in_round.insert(connector.get_node_key());
         if self.logged_urls.insert(url.clone()) {
             tracing::warn!(url, reason, "block stream failed");
         }
@@ -141,4 +142,17 @@ impl BlockStream {
         (self.active_at, self.is_opening) = (Instant::now(), false);
         (self.chain.handle_chunk(chunk)).map_err(|error| Failure::Refused(error.to_string()))
     }
+}
+
+#[test]
+fn refusal_does_not_count_for_another_member_with_the_same_url() {
+    let [hostile, honest] = [0, 1].map(|id| {
+        let mut connector = Connector::new("http://127.0.0.1:1", None).unwrap();
+        connector.listed_member = Some(morrow_types::MemberId(id));
+        connector
+    });
+    let mut failures = FailureHistory::default();
+    failures.record_failure(&hostile, Failure::Refused(String::new()));
+    assert!(failures.refused_by.contains(&hostile.get_node_key()));
+    assert!(!failures.refused_by.contains(&honest.get_node_key()));
 }

@@ -37,8 +37,8 @@ pub struct ClientConfig {
     /// live traffic, whose latency then stays bounded (journal/client-spreading.md). It is off
     /// because a batch that is submitted all at once looks like an overload, and should wait.
     pub sheds_overload: bool,
-    /// Whether to submit without TLS to a server of any local user. Set it for a development network.
-    /// Otherwise that user must be the caller, root, `morrow` or in `MORROW_SERVER_USER_IDS`.
+    /// Whether to send transfers and lookups without TLS to a server of any local user. Set it for a
+    /// development network. Otherwise that user must be the caller, root, `morrow` or in `MORROW_SERVER_USER_IDS`.
     pub allows_any_server_user: bool,
 }
 
@@ -172,11 +172,11 @@ impl Client {
             verifier: verifier.clone(),
             connectors: connectors.iter().map(|(_, it)| it.clone()).collect(),
         };
+        let indexes = connectors.iter().map(|(index, _)| *index).collect();
+        let mut epochs = EpochTracker::new(headers, indexes);
+        epochs.allows_any_server_user = config.allows_any_server_user;
         let shared = Shared {
-            epochs: Arc::new(EpochTracker::new(
-                headers,
-                connectors.iter().map(|(index, _)| *index).collect(),
-            )),
+            epochs: Arc::new(epochs),
             network,
             verifier,
             connectors,

@@ -29,6 +29,9 @@ use super::{ClientError, FilteredChannel, await_response};
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 16 * 1024;
 
+/// Identifies an entry of a node list.
+pub(super) type NodeKey = (Option<MemberId>, String);
+
 /// The address of one validator's API, with its credentials loaded.
 #[derive(Clone, Debug)]
 pub struct Connector {
@@ -103,12 +106,32 @@ impl Connector {
         &self.url
     }
 
+    /// Returns whether both are the same entry of a list. A record can copy another member's URL.
+    pub fn is_same_node(&self, other: &Self) -> bool {
+        self.get_node_key() == other.get_node_key()
+    }
+
+    pub(super) fn get_node_key(&self) -> NodeKey {
+        (self.listed_member, self.url.clone())
+    }
+
     /// Returns a client with a connection of its own, which its first call opens.
     pub fn open_channel(&self) -> ValidatorClient<FilteredChannel> {
         ValidatorClient::new(self.create_channel()).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
-    /// Like [`Self::open_channel`], for transfers. The socket buffers little, and `handle_write` gets
+    /// Like [`Self::open_channel`], for requests that name a sender, which no other local user may see.
+    pub(super) fn open_private_channel(
+        &self,
+        allows_any_server_user: bool,
+    ) -> ValidatorClient<FilteredChannel> {
+        let tcp = self.create_tcp_connector();
+        let connect = move |uri| open_checked_socket(tcp.clone(), uri, allows_any_server_user);
+        ValidatorClient::new(self.connect_lazily(connect))
+            .max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+
+    /// Like [`Self::open_private_channel`], for transfers. The socket buffers little, and `handle_write` gets
     /// the bytes that it takes.
     pub(super) fn open_submit_channel(
         &self,
@@ -118,13 +141,8 @@ impl Connector {
         let tcp = self.create_tcp_connector();
         let connect = move |uri: Uri| {
             let (tcp, handle_write) = (tcp.clone(), handle_write.clone());
-            let checks_user = !allows_any_server_user && uri.scheme_str() == Some("http");
             async move {
-                let socket = tcp.oneshot(uri).await?.into_inner();
-                if checks_user {
-                    let address = socket.peer_addr()?;
-                    tokio::task::spawn_blocking(move || check_server_user(address)).await??;
-                }
+                let socket = open_checked_socket(tcp, uri, allows_any_server_user).await?;
                 #[cfg(target_os = "linux")]
                 let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
                 Ok(InspectWriter::new(socket, handle_write))
@@ -196,6 +214,21 @@ impl Connector {
             .await
             .map_err(|reason| self.create_error(reason))
     }
+}
+
+/// Without TLS, it fails if an untrusted local user owns the server.
+async fn open_checked_socket(
+    tcp: BoxCloneService<Uri, TokioIo<TcpStream>, BoxError>,
+    uri: Uri,
+    allows_any_server_user: bool,
+) -> Result<TcpStream, BoxError> {
+    let checks_user = !allows_any_server_user && uri.scheme_str() == Some("http");
+    let socket = tcp.oneshot(uri).await?.into_inner();
+    if checks_user {
+        let address = socket.peer_addr()?;
+        tokio::task::spawn_blocking(move || check_server_user(address)).await??;
+    }
+    Ok(socket)
 }
 
 /// Returns the status of the first of `connectors` that answers, and logs the failures before it.

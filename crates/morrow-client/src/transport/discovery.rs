@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::time::Duration;
 
-use futures::future::join_all;
 use morrow_api::proto::{self, membership_client::MembershipClient};
 use morrow_api::{Node, NodeList};
 use morrow_crypto::PublicKey;
@@ -34,6 +33,8 @@ pub struct NodeDiscovery {
     state: Mutex<State>,
     has_started: OnceCell<()>,
     member_changes: Arc<Notify>,
+    /// The result of `count_changes` at the latest notification. It is held while the cache is saved.
+    reported_counts: tokio::sync::Mutex<(usize, usize)>,
     cache: OnceLock<Arc<EndpointCache>>,
 }
 
@@ -71,6 +72,7 @@ impl NodeDiscovery {
             state: Mutex::default(),
             has_started: OnceCell::new(),
             member_changes: Arc::default(),
+            reported_counts: Default::default(),
             cache: OnceLock::new(),
         })
     }
@@ -190,6 +192,7 @@ impl NodeDiscovery {
         if result.is_none() {
             tracing::warn!(reason, "no listed node gives the member records");
         }
+        *self.reported_counts.lock().await = self.count_changes();
         tokio::spawn(Self::poll_sources(Arc::downgrade(self)));
     }
 
@@ -208,23 +211,30 @@ impl NodeDiscovery {
             let Some(discovery) = discovery.upgrade() else {
                 return;
             };
-            let counts = discovery.count_changes();
             let sources = {
                 let state = discovery.lock_state();
                 let indexes = BTreeSet::from([0, turn % state.sources.len().max(1)]);
                 let sources = indexes.iter().filter_map(|it| state.sources.get(*it));
                 Vec::from_iter(sources.cloned())
             };
-            let calls = (sources.into_iter()).map(|it| discovery.clone().query_source(it));
-            for error in join_all(calls).await.into_iter().filter_map(Result::err) {
-                tracing::debug!(%error, "a node gives no member records");
+            // A silent node must delay neither the other's answer nor the next turn.
+            for source in sources {
+                tokio::spawn(discovery.clone().poll_source(source));
             }
-            if discovery.count_changes() != counts {
-                tracing::info!("the members of the node list have changed");
-                discovery.member_changes.notify_one();
-            }
-            discovery.update_cache().await;
         }
+    }
+
+    async fn poll_source(self: Arc<Self>, source: Connector) {
+        if let Err(error) = self.clone().query_source(source).await {
+            tracing::debug!(%error, "a node gives no member records");
+        }
+        let mut reported_counts = self.reported_counts.lock().await;
+        let counts = self.count_changes();
+        if std::mem::replace(&mut *reported_counts, counts) != counts {
+            tracing::info!("the members of the node list have changed");
+            self.member_changes.notify_one();
+        }
+        self.update_cache().await;
     }
 
     async fn query_source(self: Arc<Self>, source: Connector) -> Result<(), ClientError> {

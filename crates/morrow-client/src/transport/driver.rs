@@ -14,6 +14,7 @@ use super::attempt_log::{AttemptLog, AttemptRecord};
 use super::epoch_tracker::EpochTracker;
 use super::expiry_queue::{ExpiryQueue, ProofResult};
 use super::get_unix_ms;
+use super::history_queue::HistoryQueue;
 use super::server_user::USER_IDS_VARIABLE;
 use super::stream::{RequestSender, StreamEvent, SubmitStream};
 use super::submitter_group::SubmitterGroup;
@@ -89,6 +90,7 @@ impl Outbox {
 pub struct Driver {
     submitters: SubmitterGroup<Submission>,
     expiries: ExpiryQueue<Submission>,
+    old_receipts: HistoryQueue<(Submission, Outcome)>,
     epochs: Arc<EpochTracker>,
     /// The epoch that the submitters have entered, and its members by identity key.
     epoch: Option<Arc<Configuration>>,
@@ -136,6 +138,7 @@ impl Driver {
                 shared.allows_failover,
             ),
             expiries: ExpiryQueue::new(shared.epochs.clone()),
+            old_receipts: HistoryQueue::new(shared.epochs.clone()),
             epochs: shared.epochs.clone(),
             epoch: None,
             members: BTreeMap::new(),
@@ -186,6 +189,9 @@ impl Driver {
                 }
                 Some((result, submissions)) = self.expiries.wait_for_proof() => {
                     self.finish_expiries(result, submissions);
+                }
+                Some((is_confirmed, entries)) = self.old_receipts.wait_for_confirmation() => {
+                    self.finish_old_receipts(is_confirmed, entries);
                 }
                 _ = epochs.wait_until_stopped(), if self.get_pending_count() > 0 => self.abort_submissions(),
                 () = sleep_until(wake_at), if deadline.is_some() => {
@@ -244,7 +250,9 @@ impl Driver {
     }
 
     fn get_pending_count(&self) -> usize {
-        self.submitters.get_pending_count() + self.expiries.count_entries()
+        self.submitters.get_pending_count()
+            + self.expiries.count_entries()
+            + self.old_receipts.count_entries()
     }
 
     fn start_submission(&mut self, now: Duration, unix_ms: u64, mut submission: Submission) {
@@ -263,7 +271,8 @@ impl Driver {
 
     fn abort_submissions(&mut self) {
         self.submitters.abort_submissions(UnknownCause::Stopped);
-        for submission in self.expiries.take_entries() {
+        let receipts = self.old_receipts.take_entries().into_iter();
+        for submission in receipts.map(|it| it.0).chain(self.expiries.take_entries()) {
             self.finish_submission(submission, Outcome::Unknown(UnknownCause::Stopped));
         }
     }
@@ -271,6 +280,30 @@ impl Driver {
     fn get_submission_deadline(&self, submission: &Submission) -> Instant {
         let timeout = self.timeout.unwrap_or(self.default_timeout);
         self.started_at + submission.submitted_at + timeout.min(MAX_PROOF_TIMEOUT)
+    }
+
+    /// Submits the transfer again, within its original timeout.
+    fn restart_submission(&mut self, now: Duration, unix_ms: u64, submission: Submission) {
+        let deadline = self.get_submission_deadline(&submission);
+        self.attempt_log.finish_trace(submission.tag);
+        let submitter = (self.submitters).get_or_create_member(now, submission.preferred);
+        submitter.set_deadline(submitter.get_next_tag(), deadline - self.started_at);
+        self.start_submission(now, unix_ms, submission);
+    }
+
+    fn finish_old_receipts(&mut self, is_confirmed: bool, entries: Vec<(Submission, Outcome)>) {
+        let (now, unix_ms) = (self.started_at.elapsed(), get_unix_ms());
+        for (submission, outcome) in entries {
+            if self.epochs.require_running().is_err() {
+                self.finish_submission(submission, Outcome::Unknown(UnknownCause::Stopped));
+            } else if is_confirmed {
+                self.finish_submission(submission, outcome);
+            } else if self.started_at + now < self.get_submission_deadline(&submission) {
+                self.restart_submission(now, unix_ms, submission);
+            } else {
+                self.finish_submission(submission, Outcome::Unknown(UnknownCause::NoAnswer));
+            }
+        }
     }
 
     fn finish_expiries(&mut self, result: ProofResult, submissions: Vec<Submission>) {
@@ -281,13 +314,7 @@ impl Driver {
             let has_time = self.started_at + now < deadline;
             let is_outdated = !self.is_entered_epoch(submission.claim_epoch.as_ref());
             match result {
-                _ if is_outdated && has_time => {
-                    self.attempt_log.finish_trace(submission.tag);
-                    let submitter =
-                        (self.submitters).get_or_create_member(now, submission.preferred);
-                    submitter.set_deadline(submitter.get_next_tag(), deadline - self.started_at);
-                    self.start_submission(now, unix_ms, submission);
-                }
+                _ if is_outdated && has_time => self.restart_submission(now, unix_ms, submission),
                 ProofResult::Proven if !is_outdated => {
                     self.finish_submission(submission, Outcome::Expired)
                 }
@@ -403,7 +430,18 @@ impl Driver {
                     let deadline = self.get_submission_deadline(&context);
                     self.expiries.push(context, deadline);
                 }
-                Output::Done { context, outcome } => self.finish_submission(context, outcome),
+                Output::Done { context, outcome } => match &outcome {
+                    Outcome::Acknowledged(receipt) | Outcome::Conflict(receipt)
+                        if !self.epochs.is_known_history(&receipt.certified.header) =>
+                    {
+                        let (header, deadline) = (
+                            receipt.certified.header,
+                            self.get_submission_deadline(&context),
+                        );
+                        self.old_receipts.push(header, (context, outcome), deadline);
+                    }
+                    _ => self.finish_submission(context, outcome),
+                },
             }
         }
         for validator in recipients.iter() {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use super::generation_check::GenerationCheck;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
+use super::history_check::HistoryCheck;
 use super::key_check::KeyCheck;
 use super::target::Target;
 use super::{CALL_TIMEOUT, ClientError, Connector};
@@ -38,9 +39,12 @@ pub(super) struct EpochTracker {
     /// The index of each connector of `headers`.
     indexes: Vec<ValidatorIndex>,
     targets: OnceLock<Vec<Arc<Target>>>,
+    /// Whether the targets may be plaintext servers of any local user.
+    pub allows_any_server_user: bool,
     trust: Mutex<TrustState>,
     pub generation_check: GenerationCheck,
     pub key_check: KeyCheck,
+    pub history_check: HistoryCheck,
     /// Held during the download of a configuration, so that concurrent callers need only one.
     pub fetch_lock: tokio::sync::Mutex<()>,
     /// The start and the result of the latest proof.
@@ -53,9 +57,11 @@ impl EpochTracker {
             trust: Mutex::new(TrustState::new(headers.network, headers.verifier.clone())),
             generation_check: GenerationCheck::default(),
             key_check: KeyCheck::default(),
+            history_check: HistoryCheck::default(),
             headers,
             indexes,
             targets: OnceLock::new(),
+            allows_any_server_user: false,
             fetch_lock: Default::default(),
             proof: Default::default(),
         }
@@ -66,7 +72,13 @@ impl EpochTracker {
         self.targets.get_or_init(|| {
             (self.indexes.iter().zip(self.headers.connectors.clone()))
                 .map(|(index, connector)| {
-                    Target::new(self.headers.network.id, *index, connector).into()
+                    Target::new(
+                        self.headers.network.id,
+                        *index,
+                        connector,
+                        self.allows_any_server_user,
+                    )
+                    .into()
                 })
                 .collect()
         })

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::block_stream::{BlockStream, Failure, FailureHistory, request_blocks};
+use super::connector::NodeKey;
 use super::epoch_tracker::EpochTracker;
 use super::headers::HeaderSource;
 use super::hedge::run_hedged;
@@ -80,7 +81,7 @@ struct FollowState {
     catch_up_lag: Duration,
     lag_probe: LagProbe,
     previous_timestamp_ms: Option<u64>,
-    /// The block before the chain's next one, if too few nodes have confirmed its generation.
+    /// The block before the chain's next one, if too few nodes have confirmed it.
     withheld_block: Option<VerifiedBlock>,
 }
 
@@ -172,10 +173,24 @@ impl Follower {
 
 impl FollowState {
     async fn read_current_block(&mut self, idle_timeout: Duration) -> BlockResult {
+        let mut forged_at = None;
         loop {
             drop(self.epochs.start_key_check());
-            let Some(block) = self.read_confirmed_block(idle_timeout).await? else {
-                return Ok(None);
+            let block = match self.read_confirmed_block(idle_timeout).await {
+                Ok(Some(block)) => block,
+                Err(error @ ClientError::ForgedHeader(height)) => {
+                    let error = self.create_block_error(height, &error);
+                    self.discard_block();
+                    if forged_at.get_or_insert_with(Instant::now).elapsed()
+                        >= self.config.unavailable_timeout
+                    {
+                        return Err(error);
+                    }
+                    tracing::warn!(%error, "block stream failed");
+                    sleep(RETRY_DELAY).await;
+                    continue;
+                }
+                result => return result,
             };
             // A key that was learned since the block's verification can exclude it.
             let verifier = &self.epochs.headers.verifier;
@@ -186,8 +201,21 @@ impl FollowState {
                 (self.row_count, self.confirmed_chain) = (row_count, self.chain.create_sibling());
                 return Ok(Some(block));
             }
-            self.chain = self.confirmed_chain.create_sibling();
-            self.switch_validator(1);
+            self.discard_block();
+        }
+    }
+
+    /// Returns to the last confirmed block, and continues with the next validator.
+    fn discard_block(&mut self) {
+        self.chain = self.confirmed_chain.create_sibling();
+        self.switch_validator(1);
+    }
+
+    fn create_block_error(&self, height: Height, cause: &ClientError) -> ClientError {
+        ClientError::BlockUnavailable {
+            height,
+            url: self.connectors[0].get_url().to_owned(),
+            reason: cause.to_string(),
         }
     }
 
@@ -214,19 +242,24 @@ impl FollowState {
     async fn confirm_block(&mut self, block: VerifiedBlock) -> BlockResult {
         let (started_at, header) = (Instant::now(), *block.get_header());
         let epochs = self.epochs.clone();
+        // It doubles with each confirmation, so a short read confirms few headers in vain.
+        let read_ahead = (header.height.0.saturating_sub(self.config.from_height.0)).min(
+            (self.config.to_height).map_or(u64::MAX, |it| it.0.saturating_sub(header.height.0)),
+        );
+        // A long hash chain outlasts the check of the generation, which therefore comes last.
         while let Err(error) = epochs
             .confirm_keys()
+            .and_then(|()| epochs.confirm_history_without_timeout(&header, read_ahead))
             .and_then(|()| epochs.check_header(&header))
             .await
         {
             self.epochs.require_running()?;
+            if matches!(error, ClientError::ForgedHeader(_)) {
+                return Err(error);
+            }
             if started_at.elapsed() >= self.config.unavailable_timeout {
                 self.withheld_block = Some(block);
-                return Err(ClientError::BlockUnavailable {
-                    height: header.height,
-                    url: self.connectors[0].get_url().to_owned(),
-                    reason: error.to_string(),
-                });
+                return Err(self.create_block_error(header.height, &error));
             }
             sleep(RETRY_DELAY).await;
         }
@@ -278,8 +311,10 @@ impl FollowState {
                 let reason = format!("no source has sent any part of it within {idle_timeout:?}");
                 failures.last_error = (self.connectors[0].get_url().to_owned(), reason);
             }
-            let contains_all = |urls: &BTreeSet<String>| {
-                self.connectors.iter().all(|it| urls.contains(it.get_url()))
+            let contains_all = |keys: &BTreeSet<NodeKey>| {
+                self.connectors
+                    .iter()
+                    .all(|it| keys.contains(&it.get_node_key()))
             };
             let has_tried_all = contains_all(&failures.failed_in_round);
             let has_timed_out = (failures.unavailable_since)
@@ -312,6 +347,7 @@ impl FollowState {
         proto::StreamBlocksRequest {
             from_height: self.chain.get_next_height().0,
             to_height: self.config.to_height.map(|height| height.0),
+            is_header_only: false,
         }
     }
 
@@ -391,8 +427,11 @@ impl FollowState {
         if block.is_none() {
             failures.record_failure(&stream.connector, Failure::Stalled);
         }
-        let url = stream.connector.get_url();
-        match self.connectors.iter().position(|it| it.get_url() == url) {
+        match self
+            .connectors
+            .iter()
+            .position(|it| it.is_same_node(&stream.connector))
+        {
             Some(index @ 1..) => {
                 self.switch_validator(index);
                 self.stream = Some(stream);

@@ -2,7 +2,8 @@
 //!
 //! Withdrawn blocks still verify under the previous genesis file, so a hostile node could replay
 //! one before an honest node has reported the end. An old block therefore waits until a new one, or
-//! more nodes than can be hostile, show that the generation continues.
+//! more nodes than can be hostile, show that the generation continues. A withdrawn block looks new
+//! while the local clock passes its time, so a new block needs a node that is ready.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,10 +12,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use morrow_crypto::Digest;
-use morrow_types::{Height, LogHeader, get_fault_count};
+use morrow_types::{Height, LogHeader};
 use rand::seq::IndexedRandom;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::epoch_tracker::EpochTracker;
 use super::{Client, ClientError, Connector, get_unix_ms};
@@ -29,8 +30,12 @@ const MAX_CHECK_LIFETIME: Duration = Duration::from_secs(30);
 const FAILED_CHECK_LIFETIME: Duration = Duration::from_millis(250);
 /// How long silent nodes are awaited.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same once a ready node has a block that an error of the local clock could explain.
+const SKEWED_TIP_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a later handover is awaited before the client stops.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a new block waits for a ready node before a whole check starts.
+const READY_NODE_TIMEOUT: Duration = Duration::from_millis(300);
 /// While no block arrives, this many random nodes are asked at this interval.
 const POLL_NODE_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +48,19 @@ pub(super) struct GenerationCheck {
     latest: watch::Sender<Option<(Instant, CheckResult)>>,
     /// Held during a check, so that concurrent callers share it.
     lock: Mutex<()>,
+    /// When a node of the reader's generation last reported that it is ready.
+    ready_at: watch::Sender<Option<Instant>>,
+    /// Like `lock`, for the search for such a node.
+    readiness_lock: Mutex<()>,
+}
+
+impl GenerationCheck {
+    /// Call with each report of a node in the reader's generation.
+    pub fn record_readiness(&self, is_ready: bool) {
+        if is_ready {
+            self.ready_at.send_replace(Some(Instant::now()));
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,8 +98,8 @@ impl Client {
         latest.is_some_and(|(_, result)| result == CheckResult::Confirmed)
     }
 
-    /// Fails unless the block with the verified `header` is new, or a check shows that its
-    /// generation continues.
+    /// Fails unless the nodes show that the generation of the verified `header` continues, and, if its
+    /// group key is retired, that the log has it.
     pub async fn check_header(&self, header: &LogHeader) -> Result<(), ClientError> {
         self.shared.epochs.confirm_keys().await?;
         self.shared.epochs.check_header(header).await
@@ -145,19 +163,58 @@ impl EpochTracker {
         }
     }
 
-    /// Returns whether [`Self::confirm_keys`] and [`Self::check_header`] would succeed without a request.
+    /// Returns whether [`Self::confirm_keys`] and [`Self::check_block_generation`] would succeed without a
+    /// request, and `header` is not known to be forged.
     pub fn is_known_current(&self, header: &LogHeader) -> bool {
         self.require_running().is_ok()
             && self.key_check.is_confirmed()
-            && (self.is_new(header) || self.get_recent_result() == Some(CheckResult::Confirmed))
+            && ((self.is_new(header) && self.has_ready_node())
+                || self.get_recent_result() == Some(CheckResult::Confirmed))
+            && !self.is_known_forgery(header)
     }
 
     /// Call before the block with `header` is returned to the application.
     pub async fn check_header(self: &Arc<Self>, header: &LogHeader) -> Result<(), ClientError> {
-        if self.is_new(header) {
-            return Ok(self.require_running()?);
+        self.check_block_generation(header).await?;
+        self.confirm_history(header, 0).await
+    }
+
+    /// Fails unless the nodes show that the generation of the block with `header` continues.
+    pub async fn check_block_generation(
+        self: &Arc<Self>,
+        header: &LogHeader,
+    ) -> Result<(), ClientError> {
+        if !self.is_new(header) || self.get_recent_result() == Some(CheckResult::Confirmed) {
+            return self.confirm_generation().await;
         }
-        self.confirm_generation().await
+        if !self.has_ready_node() {
+            let mut reports = self.generation_check.ready_at.subscribe();
+            let run_whole_check = async {
+                sleep(READY_NODE_TIMEOUT).await;
+                self.confirm_generation().await
+            };
+            tokio::select! {
+                biased;
+                _ = reports.changed() => {}
+                true = Box::pin(self.find_ready_node()) => {}
+                result = Box::pin(run_whole_check) => result?,
+            }
+        }
+        Ok(self.require_running()?)
+    }
+
+    /// An honest node whose generation has ended is not ready. A node that is listed alone is trusted.
+    fn has_ready_node(&self) -> bool {
+        let ready_at = *self.generation_check.ready_at.borrow();
+        self.headers.connectors.len() == 1
+            || ready_at.is_some_and(|it| it.elapsed() <= self.get_check_lifetime())
+    }
+
+    async fn find_ready_node(&self) -> bool {
+        let _guard = self.generation_check.readiness_lock.lock().await;
+        let mut answers = self.headers.hedge_requests(|it| self.check_node(it));
+        while !self.has_ready_node() && answers.next().await.is_some() {}
+        self.has_ready_node()
     }
 
     /// Fails unless a recent check shows that the generation continues.
@@ -288,11 +345,15 @@ impl EpochTracker {
             )
         });
         let node_count = self.headers.connectors.len();
-        let threshold = node_count.min(get_fault_count(node_count).max(1) + 1);
+        let threshold = self.headers.get_list_threshold();
         let (mut answer_count, mut ready_count, mut is_live) = (0, 0, false);
         let mut has_recent_tip = false;
         let mut other_counts = BTreeMap::<Digest, usize>::new();
-        while let Some((answer, tip_age)) = answers.next().await {
+        let mut deadline = None;
+        while let Some((answer, tip_age)) = match deadline {
+            Some(deadline) => timeout_at(deadline, answers.next()).await.unwrap_or(None),
+            None => answers.next().await,
+        } {
             match answer {
                 Some(NodeAnswer::SameGeneration { is_ready, .. }) => {
                     answer_count += 1;
@@ -306,6 +367,9 @@ impl EpochTracker {
             is_live = tip_age <= self.get_check_lifetime() || ready_count >= threshold;
             if is_live || self.require_running().is_err() {
                 break;
+            }
+            if has_recent_tip {
+                deadline.get_or_insert_with(|| Instant::now() + SKEWED_TIP_TIMEOUT);
             }
         }
         let result = match other_counts.iter().find(|(_, count)| **count >= threshold) {
@@ -348,6 +412,7 @@ impl EpochTracker {
             .await
             .is_ok()
         {
+            self.generation_check.record_readiness(status.is_ready);
             return Some(NodeAnswer::SameGeneration {
                 is_ready: status.is_ready,
                 height: Height(status.durable_height),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use morrow_api::NEXT_HEIGHT_KEY;
 use morrow_api::proto::{self, StreamBlocksRequest};
-use morrow_types::{BlockChunk, Height, LogHeader, LogVerifier, Network};
+use morrow_types::{BlockChunk, Height, LogHeader, LogVerifier, Network, get_fault_count};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
@@ -14,10 +14,10 @@ use super::{Client, ClientError, Connector, describe_error, get_unix_ms};
 /// With fast blocks, an ordinary error of the local clock is longer than several of them.
 const MIN_RECENT_AGE_MS: u64 = 2000;
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the other nodes are awaited once f + 1 have pruned a block.
+/// How long the other nodes are awaited once f + 1 have pruned a block, or agree on it while unready.
 const PRUNED_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of validators that have been asked doubles after each such delay.
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
+pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Returns a recent header. An old one costs time and never safety, because its ids have expired.
@@ -41,25 +41,40 @@ impl Client {
     pub async fn fetch_header(&self, height: Height) -> Option<LogHeader> {
         let epochs = &self.shared.epochs;
         epochs.confirm_keys().await.ok()?;
+        let header = self.find_header(height).await?;
+        match epochs.confirm_history(&header, 0).await {
+            // The true digest is known now.
+            Err(ClientError::ForgedHeader(_)) => {
+                (self.find_header(height).await).filter(|it| epochs.is_known_history(it))
+            }
+            result => result.ok().map(|()| header),
+        }
+    }
+
+    async fn find_header(&self, height: Height) -> Option<LogHeader> {
+        let epochs = &self.shared.epochs;
         let mut answers = epochs.headers.hedge_requests(|connector| async move {
             let header =
                 connector.fetch_header(Some(height), self.get_network(), self.get_verifier());
             let (header, status) =
                 tokio::join!(header, timeout(REQUEST_TIMEOUT, connector.get_status()));
             (
-                header.ok(),
+                header.ok().filter(|it| !epochs.is_known_forgery(it)),
                 status.ok().and_then(Result::ok).filter(|it| it.is_ready),
             )
         });
-        let (mut unready_header, mut pruned_count) = (None, 0);
+        let (mut unready_header, mut agreeing_count, mut pruned_count) = (None, 0, 0);
         let mut deadline = Instant::now() + 2 * REQUEST_TIMEOUT;
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             match answer {
                 (Some(header), Some(_)) => return Some(header),
                 (None, Some(status)) => pruned_count += usize::from(status.first_height > height.0),
-                (header, None) => unready_header = unready_header.or(header),
+                (header, None) => {
+                    unready_header = unready_header.or(header);
+                    agreeing_count += usize::from(header.is_some() && header == unready_header);
+                }
             }
-            if pruned_count >= epochs.get_network().get_honest_threshold() {
+            if pruned_count.max(agreeing_count) >= epochs.get_network().get_honest_threshold() {
                 deadline = deadline.min(Instant::now() + PRUNED_BLOCK_TIMEOUT);
             }
         }
@@ -82,6 +97,12 @@ pub(super) struct HeaderSource {
 }
 
 impl HeaderSource {
+    /// Returns how many of the listed nodes include an honest one.
+    pub fn get_list_threshold(&self) -> usize {
+        let node_count = self.connectors.len();
+        node_count.min(get_fault_count(node_count).max(1) + 1)
+    }
+
     /// Returns the newest header that it has seen. The search succeeds at the first recent header,
     /// or once f + 1 validators have sent their latest. `network` describes the latest known epoch.
     pub async fn find_latest_header(
@@ -217,6 +238,7 @@ async fn read_first_message(
     let request = StreamBlocksRequest {
         from_height: height.0,
         to_height: Some(height.0),
+        is_header_only: false,
     };
     let response = connector.open_channel().stream_blocks(request).await?;
     response.into_inner().message().await

@@ -5,6 +5,7 @@
 //! recently disclosed their handovers, or the others have had their chance. Over a third of an outdated
 //! list can be hostile. A conflict between two handovers stops the client.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -124,8 +125,17 @@ impl EpochTracker {
 
     async fn run_key_check(self: Arc<Self>) {
         let (started_at, connectors) = (Instant::now(), &self.headers.connectors);
-        let mut answers =
-            FuturesUnordered::from_iter(connectors.iter().map(|it| self.query_keys(it)));
+        let query_node = |index: usize| {
+            let tracker = self.clone();
+            async move {
+                (
+                    index,
+                    tracker.query_keys(&tracker.headers.connectors[index]).await,
+                )
+            }
+        };
+        let mut unanswered = BTreeSet::from_iter(0..connectors.len());
+        let mut answers = FuturesUnordered::from_iter(unanswered.iter().copied().map(query_node));
         // An outdated list can name more departed members than a third, so all get their chance.
         let grace_period = self
             .get_hedge_delay()
@@ -133,7 +143,10 @@ impl EpochTracker {
         let threshold = get_fault_count(connectors.len()) + 1;
         let (mut status_count, mut proof_count, mut ready_count) = (0, 0, 0);
         let (mut failure, mut max_wait) = (None, CHECK_TIMEOUT);
-        while let Ok(Some(answer)) = timeout_at(started_at + max_wait, answers.next()).await {
+        while let Ok(Some((index, answer))) =
+            timeout_at(started_at + max_wait, answers.next()).await
+        {
+            unanswered.remove(&index);
             status_count += usize::from(answer.is_ok());
             proof_count += usize::from(matches!(answer, Ok(Some(_))));
             ready_count += usize::from(matches!(answer, Ok(Some(true))));
@@ -149,18 +162,35 @@ impl EpochTracker {
                 max_wait = READINESS_TIMEOUT;
             }
         }
-        let (verifier, mut state) = (&self.headers.verifier, self.key_check.lock_state());
+        if max_wait >= READINESS_TIMEOUT {
+            // The proof of the current epoch need not wait for them again.
+            let targets = unanswered
+                .iter()
+                .filter_map(|index| self.get_targets().get(*index));
+            targets.for_each(|target| target.record_silence(started_at.into_std()));
+        }
+        let mut state = self.key_check.lock_state();
         state.failure = failure.filter(|_| status_count == 0);
         state.due_at = Some(Instant::now() + RETRY_INTERVAL);
         // A bank that reaches only its own validator must still pay, so it only keeps asking.
         if proof_count > get_fault_count(status_count) {
             state.confirmed_at = Some(started_at);
         }
-        if proof_count >= threshold {
-            verifier.trust_learned_keys();
-            state.trusted_epoch = verifier.get_epoch();
-            state.due_at = Some(started_at + CHECK_LIFETIME / 2);
+        if proof_count < threshold {
+            return;
         }
+        state.due_at = Some(started_at + CHECK_LIFETIME / 2);
+        // A slow node can still reveal a later key, or a conflict with a learned one.
+        let verifier = &self.headers.verifier;
+        let (row_count, epoch) = (verifier.count_rows(), verifier.get_epoch());
+        let tracker = self.clone();
+        tokio::spawn(async move {
+            let _ = timeout_at(started_at + READINESS_TIMEOUT, answers.count()).await;
+            if tracker.require_running().is_ok() {
+                tracker.headers.verifier.trust_first_rows(row_count);
+                tracker.key_check.lock_state().trusted_epoch = epoch;
+            }
+        });
     }
 
     /// Adopts the node's keys, and returns whether it is ready, unless it does not prove them.
@@ -182,6 +212,7 @@ impl EpochTracker {
         let is_proven = comparison.is_ok()
             && (status.epoch <= confirmed_epoch.max(trusted_epoch)
                 || self.adopt_handover(connector).await.is_ok());
+        (self.generation_check).record_readiness(is_proven && status.is_ready);
         Ok(is_proven.then_some(status.is_ready))
     }
 

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::epoch_tracker::EpochTracker;
 use super::headers::is_recent;
 use super::hedge::run_hedged;
+use super::history_check::MAX_RANGE_LENGTH;
 use super::target::Target;
 use super::{Client, ClientError};
 use crate::ReceiptVerifier;
@@ -100,7 +101,7 @@ impl TransferLister {
         Err(ClientError::UnconfirmedListing)
     }
 
-    /// Returns `None` if the source is proven to have omitted a transfer.
+    /// Returns `None` if the source is proven to have omitted or forged a transfer.
     async fn try_next_source(
         &mut self,
         start: LogPosition,
@@ -126,9 +127,15 @@ impl TransferLister {
         let Some((index, (page, origin))) = run_hedged(calls, record_failure).await else {
             return Err(error.unwrap_or(ClientError::UnconfirmedListing));
         };
-        let result = self
+        let mut result = self
             .confirm_page(start, &page, (sources[index].index, origin))
             .await;
+        if matches!(result, Ok(true)) && page.end != start {
+            result = match confirm_page_history(&self.client.shared.epochs, &page).await {
+                Err(ClientError::ForgedHeader(_)) => Ok(false),
+                result => result.map(|()| true),
+            };
+        }
         // A source that lies or lags loses its turn. So does each one during a long catch-up.
         let is_current = get_header(&page)
             .is_some_and(|it| is_recent(&self.client.shared.epochs.get_network(), it));
@@ -216,6 +223,23 @@ impl TransferLister {
 
 fn get_header(page: &TransferPage) -> Option<&LogHeader> {
     Some(&page.certified.as_ref()?.header)
+}
+
+/// The count does not show that a receipt of a retired key has replaced a true one.
+async fn confirm_page_history(
+    epochs: &Arc<EpochTracker>,
+    page: &TransferPage,
+) -> Result<(), ClientError> {
+    let headers = page.receipts.iter().map(|it| &it.certified.header);
+    let mut headers = Vec::from_iter(headers.chain(get_header(page)));
+    headers.dedup();
+    for header in &headers {
+        let max_height = header.height.plus(MAX_RANGE_LENGTH);
+        let last = headers[headers.partition_point(|it| it.height <= max_height).max(1) - 1];
+        let read_ahead = last.height.0.saturating_sub(header.height.0);
+        epochs.confirm_history(header, read_ahead).await?;
+    }
+    Ok(())
 }
 
 /// Returns a verified page, and who states its count.

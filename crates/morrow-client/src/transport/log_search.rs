@@ -84,11 +84,7 @@ impl Client {
                 return Ok(header);
             }
         }
-        let reason = format!(
-            "no quorum confirms that block {} is the latest",
-            header.height
-        );
-        Err(ClientError::UnknownEpoch(reason))
+        Err(ClientError::UnconfirmedHeight(header.height))
     }
 
     /// Returns the lowest height that any node claims to have.

@@ -45,6 +45,8 @@ struct Tally {
     not_yet_known_count: usize,
     cause: Option<UnknownCause>,
     error: Option<ClientError>,
+    /// Why a receipt of a retired key is neither confirmed nor refuted.
+    history_error: Option<ClientError>,
 }
 
 impl LookupClient {
@@ -120,8 +122,16 @@ impl LookupClient {
             }
             match answer.and_then(|(answer, _)| self.check_answer(answer, sender, id)) {
                 Ok(Answer::Receipt(receipt)) => {
-                    self.epochs.check_header(&receipt.certified.header).await?;
-                    return Ok(Lookup::Found(receipt));
+                    match self.epochs.check_header(&receipt.certified.header).await {
+                        Err(error @ ClientError::ForgedHeader(_)) => {
+                            tally.error = Some(target.connector.create_error(error))
+                        }
+                        // Another node may have the true receipt, at a height that can be confirmed.
+                        Err(error @ ClientError::UnconfirmedHistory(_)) => {
+                            tally.history_error = Some(error)
+                        }
+                        result => return result.map(|()| Lookup::Found(receipt)),
+                    }
                 }
                 Ok(Answer::Expired) if self.trusted == Some(target.index) => {
                     return Ok(Lookup::Expired);
@@ -192,6 +202,10 @@ impl Tally {
     /// The result once every validator has been asked and no denial has f + 1 votes.
     fn into_result(self) -> Result<Lookup, ClientError> {
         match self {
+            Self {
+                history_error: Some(error),
+                ..
+            } => Err(error),
             Self {
                 not_yet_known_count: 1..,
                 ..

@@ -17,6 +17,8 @@ mod generation_check;
 mod headers;
 mod hedge;
 mod height_bound;
+mod history_check;
+mod history_queue;
 mod id_clock;
 mod key_check;
 mod lag_probe;
@@ -85,6 +87,14 @@ pub enum ClientError {
     )]
     UnconfirmedKey,
     #[error(
+        "block {0} precedes a change of the group key or a recovery, and the nodes provide neither enough copies of its header nor the headers up to that change; to trust one node, list it alone"
+    )]
+    UnconfirmedHistory(Height),
+    #[error(
+        "a node has sent a block {0} that is not in the log: retired shares have certified it, or a recovery has abandoned it"
+    )]
+    ForgedHeader(Height),
+    #[error(
         "the nodes report generation {0}, which is not the genesis file's, and prove no approval by the latest admins that this reader knows. Ask the network's admins; if they confirm that id, run `morrow genesis update --accept-generation ID`"
     )]
     UnprovenGeneration(Digest),
@@ -100,6 +110,10 @@ pub enum ClientError {
     UnconfirmedListing,
     #[error("the log has not reached that position by block {0}, the latest that a node has sent")]
     BeyondLog(Height),
+    #[error(
+        "the log has not reached that position by block {0}, but no quorum of the listed validators confirms that this block is the latest"
+    )]
+    UnconfirmedHeight(Height),
     #[error("the search needs block {0}, which no listed node provides")]
     HeaderUnavailable(Height),
     #[error("no validator provides block {height}; the last failure was at {url}: {reason}")]

@@ -1,4 +1,4 @@
-//! Keeps transfers from another local user who listens on the port of a stopped validator.
+//! Keeps requests from another local user who listens on the port of a stopped validator.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -53,7 +53,7 @@ pub fn check_server_user(address: SocketAddr) -> Result<(), String> {
     });
     match rows.find_map(|row| parse_owner(&row, address)) {
         Some(user_id) if !is_trusted(user_id) => Err(format!(
-            "local user {user_id} listens on {address}, so no transfer is sent there without TLS; if that user runs the validator, set {USER_IDS_VARIABLE}={user_id}"
+            "local user {user_id} listens on {address}, so no transfer or lookup is sent there without TLS; if that user runs the validator, set {USER_IDS_VARIABLE}={user_id}"
         )),
         _ => Ok(()),
     }

@@ -157,10 +157,15 @@ impl SubmitStream {
         input: &Input,
     ) -> Result<(), ClientError> {
         self.epochs.confirm_keys().await?;
-        self.epochs.check_header(&certified.header).await?;
+        self.epochs
+            .check_block_generation(&certified.header)
+            .await?;
         self.epochs
             .fetch_missing_keys(&self.connector, certified)
             .await?;
+        if self.epochs.is_known_forgery(&certified.header) {
+            return Err(ClientError::ForgedHeader(certified.header.height));
+        }
         match get_receipt(input) {
             Some(receipt) => self.epochs.fetch_early_ids(&self.connector, receipt).await,
             None => Ok(()),
@@ -222,6 +227,7 @@ impl SubmitStream {
                         self.epochs.check_withdrawn_epoch().await;
                         return Err(error.into());
                     }
+                    self.epochs.generation_check.record_readiness(is_ready);
                     self.start_epoch_fetch(&mut epoch_fetches, heartbeat.epoch);
                     let estimate = Duration::from_millis(heartbeat.delay_estimate_ms.into());
                     vec![

@@ -161,9 +161,16 @@ impl StreamRace {
         while self.streams.len() < stream_count
             && let Some(connector) = self.untried.pop()
         {
-            let url = connector.get_url();
-            let is_open = self.streams.iter().any(|it| it.connector.get_url() == url);
-            if !is_open && !context.failures.refused_by.contains(url) {
+            let is_open = self
+                .streams
+                .iter()
+                .any(|it| it.connector.is_same_node(&connector));
+            if !is_open
+                && !context
+                    .failures
+                    .refused_by
+                    .contains(&connector.get_node_key())
+            {
                 let messages =
                     request_blocks(connector.clone(), context.epochs.clone(), context.request)
                         .try_flatten_stream();

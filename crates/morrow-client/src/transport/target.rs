@@ -15,6 +15,7 @@ pub(super) struct Target {
     pub index: ValidatorIndex,
     pub connector: Connector,
     network_id: Digest,
+    allows_any_server_user: bool,
     /// The connection, and the number of connections before it.
     channel: Mutex<(ValidatorClient<FilteredChannel>, u64)>,
     /// Until when lookups ask this validator after the others.
@@ -26,11 +27,17 @@ pub(super) struct Target {
 }
 
 impl Target {
-    pub fn new(network_id: Digest, index: ValidatorIndex, connector: Connector) -> Self {
+    pub fn new(
+        network_id: Digest,
+        index: ValidatorIndex,
+        connector: Connector,
+        allows_any_server_user: bool,
+    ) -> Self {
         Self {
             index,
             network_id,
-            channel: Mutex::new((connector.open_channel(), 0)),
+            allows_any_server_user,
+            channel: Mutex::new((connector.open_private_channel(allows_any_server_user), 0)),
             unanswered: Mutex::default(),
             latest_status: Mutex::new((Instant::now(), Duration::ZERO)),
             late_until: Mutex::new(Instant::now()),
@@ -46,6 +53,15 @@ impl Target {
             .unwrap_or_else(PoisonError::into_inner);
         (unanswered.filter(|(_, latest)| latest.elapsed() < CALL_TIMEOUT))
             .map_or(Duration::ZERO, |(first, _)| first.elapsed())
+    }
+
+    /// Records that a status request of `sent_at`, on another connection, has had no answer.
+    pub fn record_silence(&self, sent_at: Instant) {
+        let (received_at, latency) = *self.lock_latest_status();
+        if latency.is_zero() || received_at < sent_at {
+            let now = Instant::now();
+            self.set_unanswered(Some((sent_at.min(now - self.get_silence()), now)));
+        }
     }
 
     /// Returns how long the latest status took, unless none has arrived recently.
@@ -131,7 +147,11 @@ impl Target {
     fn get_channel(&self, min_generation: u64) -> (ValidatorClient<FilteredChannel>, u64) {
         let mut current = self.channel.lock().unwrap_or_else(PoisonError::into_inner);
         if current.1 < min_generation {
-            *current = (self.connector.open_channel(), min_generation);
+            *current = (
+                self.connector
+                    .open_private_channel(self.allows_any_server_user),
+                min_generation,
+            );
         }
         current.clone()
     }

@@ -431,8 +431,7 @@ async fn last_block_of_an_unready_node_confirms_nothing_when_the_clock_passes_it
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_withdrawn_block_is_refused_when_the_clock_passes_its_own_time() {
+async fn withdrawn_block_is_refused_when_the_clock_passes_its_own_time() {
     let mock = MockNetwork::start(&[ISOLATED, Stopped, Stopped, Stopped]).await;
     append_transfers(&mock);
     start_generation(&mock);
@@ -447,6 +446,57 @@ async fn known_issue_withdrawn_block_is_refused_when_the_clock_passes_its_own_ti
     header.timestamp_ms = get_unix_ms();
     assert!(
         client.check_header(&header).await.is_err(),
-        "known issue: a block near the local clock needs no check of its generation"
+        "a block near the local clock needs no check of its generation"
+    );
+}
+
+#[tokio::test]
+async fn new_block_needs_a_recent_report_of_a_ready_node() {
+    let mock = MockNetwork::start(&[Honest, Stopped, Stopped, Stopped]).await;
+    let client = mock.create_client(ClientConfig::default());
+    let append_block = || mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    client
+        .check_header(&append_block().certified.header)
+        .await
+        .unwrap();
+    mock.log.lock().unwrap().is_halted = true;
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    let result = client.check_header(&append_block().certified.header).await;
+    assert!(
+        matches!(result, Err(ClientError::UnconfirmedGeneration)),
+        "{result:?}"
+    );
+    mock.log.lock().unwrap().is_halted = false;
+    client
+        .check_header(&append_block().certified.header)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn wrong_local_clock_does_not_repeat_the_wait_for_a_silent_node() {
+    let mut mock = MockNetwork::start(&[Honest, SlowStatus(60_000), Honest, Honest]).await;
+    mock.nodes.nodes.truncate(2);
+    let block = mock
+        .log
+        .lock()
+        .unwrap()
+        .append_block(get_unix_ms() - 5000, &[]);
+    let client = mock.create_client(ClientConfig::default());
+    let result = tokio::time::timeout(Duration::from_secs(4), client.confirm_generation()).await;
+    assert!(matches!(result, Ok(Ok(()))), "{result:?}");
+    client.check_header(&block.certified.header).await.unwrap();
+}
+
+#[tokio::test]
+async fn silent_node_does_not_delay_each_header_of_a_halted_network() {
+    let mock = MockNetwork::start(&[Unready, Unready, Unready, Behavior::Frozen]).await;
+    append_transfers(&mock);
+    let client = mock.create_client(ClientConfig::default());
+    client.fetch_latest_header().await.unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(4), client.fetch_header(Height(2))).await;
+    assert_eq!(
+        result,
+        Ok(Some(mock.log.lock().unwrap().blocks[1].certified.header))
     );
 }

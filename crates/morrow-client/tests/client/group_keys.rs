@@ -195,22 +195,32 @@ async fn known_issue_reader_awaits_a_slow_node_while_a_quorum_of_its_list_shows_
 }
 
 #[tokio::test]
-#[should_panic(expected = "the forged receipt is accepted")]
-async fn known_issue_retired_key_forges_no_receipt_at_one_of_its_own_heights() {
-    let start_ms = get_unix_ms();
-    let mut mock = MockNetwork::start(&[AbandonedReceipts, Honest, Honest, Honest]).await;
-    mock.log.lock().unwrap().append_block(start_ms, &[]);
-    mock.log.lock().unwrap().replace_key(4);
-    mock.install_genesis();
-    let transfer = sign_transfer(&mock.network, start_ms, 1);
-    let mut forged = TestLog::new(4, mock.network.parameters);
-    forged.append_block(start_ms, std::slice::from_ref(&transfer));
-    mock.log.lock().unwrap().previous_blocks = forged.blocks;
-    let lookup = look_up(&mock.create_client(ClientConfig::default()), &transfer).await;
-    assert!(
-        !matches!(lookup, Ok(Lookup::Found(_))),
-        "the forged receipt is accepted"
-    );
+async fn slow_node_retires_the_key_that_a_quorum_of_the_list_has_shown() {
+    let behaviors = [AbandonedReceipts, AbandonedReceipts, SlowStatus(1500)];
+    let (mock, transfer, _) = start_with_retired_key(behaviors, |_| {}).await;
+    let client = mock.create_client(ClientConfig::default());
+    client.fetch_latest_header().await.unwrap();
+    let wait_for_key = async {
+        while client.get_verifier().count_rows() == 1 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(20), wait_for_key).await;
+    assert!(result.is_ok(), "the slow node's handover is ignored");
+    assert!(!matches!(
+        look_up(&client, &transfer).await,
+        Ok(Lookup::Found(_))
+    ));
+}
+
+#[tokio::test]
+async fn slow_node_reveals_the_rival_handover_that_a_quorum_of_the_list_has_shown() {
+    let behaviors = [AbandonedReceipts, AbandonedReceipts, SlowStatus(1500)];
+    let (mock, ..) = start_with_retired_key(behaviors, |log| log.replace_key(7)).await;
+    let client = mock.create_client(ClientConfig::default());
+    let _ = client.fetch_latest_header().await;
+    let cause = tokio::time::timeout(Duration::from_secs(20), client.wait_until_stopped()).await;
+    assert_eq!(cause, Ok(StopCause::ConflictingKeys(Height(2))));
 }
 
 #[tokio::test]

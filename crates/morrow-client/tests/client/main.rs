@@ -8,6 +8,7 @@ mod failover;
 mod generations;
 mod group_keys;
 mod grpc;
+mod history;
 mod listing;
 mod malformed_responses;
 mod membership;

@@ -297,3 +297,51 @@ async fn known_issue_first_proof_does_not_wait_for_silent_addresses() {
     };
     assert!(!is_late, "known issue: the proof waits for 5 s");
 }
+
+#[tokio::test]
+async fn first_proof_does_not_repeat_the_wait_of_the_key_check() {
+    let mut mock = MockNetwork::start(&[Honest, Honest, Honest, SlowStatus(60_000)]).await;
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    mock.nodes.nodes.push(mock.nodes.nodes[3].clone());
+    let client = create_unindexed_client(&mock, ClientConfig::default());
+    client.fetch_latest_header().await.unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(4), client.has_epoch_started(1)).await;
+    assert!(matches!(result, Ok(Ok(false))), "{result:?}");
+}
+
+#[tokio::test]
+async fn search_beyond_the_log_names_the_missing_quorum() {
+    let mut mock = MockNetwork::start(&[Honest; 4]).await;
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    mock.nodes.nodes.truncate(2);
+    let client = mock.create_client(ClientConfig::default());
+    let result = client.find_receipt_by_sequence(1).await;
+    assert!(
+        matches!(result, Err(ClientError::UnconfirmedHeight(Height(1)))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn silent_node_does_not_delay_the_discovery_of_a_change() {
+    let mut mock = MockNetwork::start(&[&[Honest][..], &[SlowStatus(60_000); 30]].concat()).await;
+    mock.nodes.member_records = Some(morrow_api::RecordAccess { tls: None });
+    let discovery = morrow_client::NodeDiscovery::new(mock.network, mock.create_verifier());
+    assert_eq!(
+        discovery
+            .create_connectors(&mock.nodes)
+            .await
+            .unwrap()
+            .len(),
+        31
+    );
+    mock.log.lock().unwrap().replace_key(4);
+    // The first poll starts after 5 s, and a silent node takes 10 s more.
+    let changes = discovery.get_member_changes();
+    assert!(
+        timeout(Duration::from_secs(13), changes.notified())
+            .await
+            .is_ok()
+    );
+    assert_eq!(discovery.update_connectors().len(), 4);
+}

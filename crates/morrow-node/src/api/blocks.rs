@@ -108,6 +108,7 @@ impl BlockSource {
         self: Arc<Self>,
         client: Arc<Client>,
         heights: RangeInclusive<Height>,
+        is_header_only: bool,
     ) -> BoxStream<'static, Result<proto::BlockChunk, Status>> {
         let (first_height, last_height) = heights.into_inner();
         let read_next = move |cursor: Cursor| {
@@ -116,7 +117,12 @@ impl BlockSource {
                 if cursor.get_height() > last_height {
                     return Ok(None);
                 }
-                let task = tokio::spawn(async move { source.read_piece(&client, cursor).await });
+                let task = tokio::spawn(async move {
+                    match is_header_only {
+                        true => source.read_header_piece(&client, cursor.get_height()).await,
+                        false => source.read_piece(&client, cursor).await,
+                    }
+                });
                 let result = AbortOnDropHandle::new(task).await;
                 (result.map_err(|error| Status::from_error(error.into()))?).map(Some)
             }
@@ -159,6 +165,34 @@ impl BlockSource {
             transfers: Bytes::copy_from_slice(bytes),
         };
         drop(chunk);
+        self.pace_piece(client, &piece).await?;
+        Ok((piece, cursor))
+    }
+
+    /// Like [`Self::read_piece`], for a piece that has only the header of block `height`.
+    async fn read_header_piece(
+        self: &Arc<Self>,
+        client: &Client,
+        height: Height,
+    ) -> Result<(proto::BlockChunk, Cursor), Status> {
+        self.wait_for_block(height).await?;
+        let permit = client.block_reads.acquire().await;
+        let read = move |blocks: &BlockReader| Ok(blocks.read_header(height)?.map(|it| (it, 0)));
+        let stored = self.run_read(read).await;
+        drop(permit);
+        let certified = match stored {
+            Some(certified) => certified,
+            None => (self.get_archived_chunk(client, (height, 0)).await?).certified,
+        };
+        let piece = proto::BlockChunk {
+            certified: Some((&certified).into()),
+            ..Default::default()
+        };
+        self.pace_piece(client, &piece).await?;
+        Ok((piece, Cursor::new(height.plus(1))))
+    }
+
+    async fn pace_piece(&self, client: &Client, piece: &proto::BlockChunk) -> Result<(), Status> {
         if let Some(pacer) = &self.pacer {
             let byte_count = PIECE_OVERHEAD_BYTES
                 + size_of_val(piece.lane_indexes.as_slice())
@@ -167,7 +201,7 @@ impl BlockSource {
             let _reservation = client.memory.reserve(byte_count)?;
             pacer.acquire_bytes(client.index, byte_count).await;
         }
-        Ok((piece, cursor))
+        Ok(())
     }
 
     async fn get_chunk(

@@ -251,9 +251,11 @@ pub fn open_block_stream(
         )));
     }
     let (blocks, client) = (blocks.clone(), get_client(request)?);
-    Ok(Response::new(
-        blocks.open_stream(client, from_height..=to_height),
-    ))
+    Ok(Response::new(blocks.open_stream(
+        client,
+        from_height..=to_height,
+        request.get_ref().is_header_only,
+    )))
 }
 
 pub fn get_client<T>(request: &Request<T>) -> Result<Arc<Client>, Status> {

@@ -207,6 +207,7 @@ fn stalled_readers_cost_little_and_resume_without_a_gap() {
             let request = proto::StreamBlocksRequest {
                 from_height: 1,
                 to_height: None,
+                is_header_only: false,
             };
             let response = ValidatorClient::new(open_channel(&network))
                 .stream_blocks(request)

@@ -207,6 +207,7 @@ async fn readers_that_stall_on_small_blocks_do_not_stop_another() {
     let request = proto::StreamBlocksRequest {
         from_height: 1,
         to_height: Some(45),
+        is_header_only: false,
     };
     let mut stub = ValidatorClient::new(open_channel(&network));
     let mut blocks = stub.stream_blocks(request).await.unwrap().into_inner();
@@ -229,6 +230,7 @@ async fn block_pieces_that_wait_for_the_pacer_are_reserved() {
     let request = proto::StreamBlocksRequest {
         from_height: header.height.0,
         to_height: None,
+        is_header_only: false,
     };
     let (calls, mut open_calls) = (connect(&network, 1).await, Vec::new());
     for _ in 0..STREAM_COUNT {

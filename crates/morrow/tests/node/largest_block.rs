@@ -63,6 +63,7 @@ async fn measure_first_block(network: &TestNetwork, index: usize) -> usize {
     let request = proto::StreamBlocksRequest {
         from_height: 1,
         to_height: None,
+        is_header_only: false,
     };
     let response = connect(network, index).await.stream_blocks(request).await;
     let mut stream = response.unwrap().into_inner();

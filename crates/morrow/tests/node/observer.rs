@@ -152,6 +152,7 @@ async fn outage_of_the_sources_is_not_reported_as_pruning() {
     let request = morrow_api::proto::StreamBlocksRequest {
         from_height: 1,
         to_height: Some(1),
+        is_header_only: false,
     };
     let error = match channel.stream_blocks(request).await {
         Ok(response) => response.into_inner().message().await.unwrap_err(),

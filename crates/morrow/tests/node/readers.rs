@@ -190,3 +190,33 @@ fn evidence_under_a_later_key_needs_no_updated_genesis_file() {
     network.write_file("proofs.jsonl", expected);
     network.read_output("evidence verify proofs.jsonl --genesis previous.json");
 }
+
+#[test]
+fn header_only_stream_has_one_chunk_without_transfers_for_each_block() {
+    let network = TestNetwork::start(&[]);
+    let account = crate::payments::Account::generate(&network, "bank");
+    let line = format!("{} --directory .", account.format_single("r1", 1));
+    let height = network.run_json(&line)[0]["height"].as_u64().unwrap();
+    let url = format!("http://{}", network.get_address(0, 1));
+    let read_chunks = async |is_header_only| {
+        let request = morrow_api::proto::StreamBlocksRequest {
+            from_height: 1,
+            to_height: Some(height),
+            is_header_only,
+        };
+        let mut channel = morrow_client::Connector::new(&url, None)
+            .unwrap()
+            .open_channel();
+        let stream = channel.stream_blocks(request).await.unwrap().into_inner();
+        futures::TryStreamExt::try_collect::<Vec<_>>(stream)
+            .await
+            .unwrap()
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut expected = runtime.block_on(read_chunks(false));
+    assert!(!expected.last().unwrap().transfers.is_empty());
+    for chunk in &mut expected {
+        (chunk.transfers, chunk.lane_indexes) = Default::default();
+    }
+    assert_eq!(runtime.block_on(read_chunks(true)), expected);
+}

@@ -847,19 +847,23 @@ class StreamBlocksRequest(_message.Message):
 
     FROM_HEIGHT_FIELD_NUMBER: _builtins.int
     TO_HEIGHT_FIELD_NUMBER: _builtins.int
+    IS_HEADER_ONLY_FIELD_NUMBER: _builtins.int
     from_height: _builtins.int
     """The first height, from 1. It may be above the validator's durable height."""
     to_height: _builtins.int
     """The last height. Without it the stream does not end."""
+    is_header_only: _builtins.bool
+    """Whether to send one chunk for each block, with only `certified`. Releases before 0.5.1 ignore it."""
     def __init__(
         self,
         *,
         from_height: _builtins.int = ...,
         to_height: _builtins.int | None = ...,
+        is_header_only: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_to_height", b"_to_height", "to_height", b"to_height"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_to_height", b"_to_height", "from_height", b"from_height", "to_height", b"to_height"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_to_height", b"_to_height", "from_height", b"from_height", "is_header_only", b"is_header_only", "to_height", b"to_height"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__to_height: _TypeAlias = _typing.Literal["to_height"]  # noqa: Y015
     _WhichOneofArgType__to_height: _TypeAlias = _typing.Literal["_to_height", b"_to_height"]  # noqa: Y015

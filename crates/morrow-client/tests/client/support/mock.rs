@@ -62,6 +62,8 @@ pub enum Behavior {
     Replaying,
     /// It reports that it is not ready.
     Unready,
+    /// It lacks the block at this height.
+    Gap(u64),
     /// It accepts block streams and sends nothing.
     Isolated,
     /// It sends a chunk every 50 ms.
@@ -449,6 +451,13 @@ impl Validator for MockValidator {
                 return sender.closed().await;
             }
             for height in request.from_height..=request.to_height.unwrap_or(u64::MAX) {
+                if validator.behavior == Behavior::Gap(height) {
+                    return drop(
+                        sender
+                            .send(Err(Status::out_of_range("the block was pruned")))
+                            .await,
+                    );
+                }
                 for mut chunk in validator.wait_for_chunks(height).await {
                     chunk.certified.header.first_sequence +=
                         u64::from(validator.behavior == Behavior::Forging);
@@ -505,10 +514,13 @@ impl Validator for MockValidator {
             network_id: heartbeat.network_id,
             validator_index: heartbeat.validator_index,
             members: vec![heartbeat.validator_index],
-            is_ready: !matches!(
-                self.behavior,
-                Behavior::Unavailable | Behavior::Unready | Behavior::Abandoned { is_ready: false }
-            ),
+            is_ready: !self.log.lock().unwrap().is_halted
+                && !matches!(
+                    self.behavior,
+                    Behavior::Unavailable
+                        | Behavior::Unready
+                        | Behavior::Abandoned { is_ready: false }
+                ),
             durable_height: height,
             finalized_height: height,
             first_height: u64::from(self.behavior == Behavior::Pruned) * height.saturating_add(2),
@@ -572,7 +584,7 @@ impl Membership for MockValidator {
         &self,
         _: Request<proto::ListMemberRecordsRequest>,
     ) -> tonic::Result<Response<proto::ListMemberRecordsResponse>> {
-        Err(Status::unimplemented(""))
+        Ok(Response::new(Default::default()))
     }
 
     async fn get_membership(

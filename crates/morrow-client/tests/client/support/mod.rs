@@ -11,10 +11,10 @@ use morrow_client::get_unix_ms;
 use morrow_crypto::{Bls, Dealing, Digest, SigningKey, deal_keys};
 use morrow_types::{
     AdminSignature, BlockBody, BlockChunk, CertifiedHeader, Checkpoint, ClockState, Configuration,
-    DurableBlock, Generation, Genesis, Handover, Height, LogHeader, LogVerifier, MemberCards,
-    MemberId, MemberReport, MerkleTree, Network, Parameters, Receipt, SignedGeneration, Transfer,
-    TransferFields, TransferId, TransferKey, TransferList, View, get_default_quorum,
-    hash_lane_indexes, hash_leaf,
+    DurableBlock, Generation, Genesis, Handover, Height, KeptSegment, LogHeader, LogVerifier,
+    MemberCards, MemberId, MemberReport, MerkleTree, Network, Parameters, Receipt,
+    SignedGeneration, Transfer, TransferFields, TransferId, TransferKey, TransferList, View,
+    get_default_quorum, hash_lane_indexes, hash_leaf,
 };
 
 /// The wall clock at virtual time zero.
@@ -32,6 +32,8 @@ pub struct TestLog {
     /// The whole log before the latest [`Self::start_generation`].
     pub previous_blocks: Vec<Arc<DurableBlock>>,
     pub previous_handover: Option<Handover>,
+    /// Whether every node's status says that it is not ready.
+    pub is_halted: bool,
     /// Those of each new block.
     lane_indexes: Vec<u64>,
     epoch: u64,
@@ -53,6 +55,7 @@ impl TestLog {
             positions: HashMap::new(),
             previous_blocks: Vec::new(),
             previous_handover: None,
+            is_halted: false,
             handover: None,
             genesis,
         }
@@ -85,6 +88,7 @@ impl TestLog {
         let shares = dealing.public.get_public_shares().iter();
         let change = &mut configuration.change;
         (change.epoch, change.parameters) = (self.epoch + 1, self.network.parameters);
+        change.next_member_id = MemberId(member_count.max(self.network.validator_count) as u16);
         change.set_fresh_key(
             shares
                 .map(|&it| MemberCards {
@@ -132,6 +136,14 @@ impl TestLog {
 
     /// Lets the founders withdraw the blocks above `height`, which must be in epoch 0.
     pub fn start_generation(&mut self, height: Height) {
+        self.start_generation_with_segments(height, Vec::new());
+    }
+
+    pub fn start_generation_with_segments(
+        &mut self,
+        height: Height,
+        kept_segments: Vec<KeptSegment>,
+    ) {
         self.previous_blocks = self.blocks.clone();
         self.previous_handover = self.handover.take();
         self.blocks.truncate(height.0 as usize);
@@ -156,7 +168,7 @@ impl TestLog {
                 lane_indexes: it.lane_indexes.clone(),
             }),
             min_timestamp_ms: get_unix_ms() + 1,
-            kept_segments: Vec::new(),
+            kept_segments,
             reports: configuration
                 .change
                 .iter_member_ids()

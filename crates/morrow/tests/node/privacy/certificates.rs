@@ -20,6 +20,7 @@ pub async fn open_block_stream(connector: &Connector) -> Streaming<proto::BlockC
     let request = proto::StreamBlocksRequest {
         from_height: 1,
         to_height: None,
+        is_header_only: false,
     };
     let response = connector.open_channel().stream_blocks(request).await;
     response.unwrap().into_inner()

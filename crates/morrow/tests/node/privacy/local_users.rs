@@ -19,6 +19,7 @@ fn read_block_as_user(network: &TestNetwork, index: usize, user_id: Uid) -> Resu
         let request = StreamBlocksRequest {
             from_height: 1,
             to_height: Some(1),
+            is_header_only: false,
         };
         let url = format!("http://{}", network.get_address(index, 1));
         let response = Connector::new(&url, None)
@@ -99,6 +100,16 @@ fn listener_of_another_user_gets_no_transfer() {
     let output = network.run_client(&format!("{line} --timeout 5"));
     assert_failure(&output, 1, "MORROW_SERVER_USER_IDS=65534");
     account.assert_paid(&network, []);
+    let id = morrow_types::TransferId::new(morrow_client::get_unix_ms(), &[0; 10]);
+    let sender = morrow_crypto::SigningKey::from_seed([1; 32]).public_key();
+    let lookup = format!(
+        "receipt --sender {sender} --id {id} --genesis genesis.json --node http://{address}"
+    );
+    assert_failure(
+        &network.run_client(&lookup),
+        1,
+        "MORROW_SERVER_USER_IDS=65534",
+    );
     crate::gateway::wait_for_unready_reason(
         &network,
         &account,

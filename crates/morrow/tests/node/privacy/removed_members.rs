@@ -71,6 +71,7 @@ async fn read_blocks(
         let request = StreamBlocksRequest {
             from_height: *height.borrow() + 1,
             to_height: None,
+            is_header_only: false,
         };
         if let Ok(mut response) = connector.open_channel().stream_blocks(request).await {
             while let Ok(Some(chunk)) = response.get_mut().message().await {
