@@ -16,7 +16,6 @@ These were each seen once, and have no test:
 
 - A hexadecimal run that crosses the limit of 4,000 bytes on a line of a sealing command's standard error keeps up to 31 digits unredacted.
 - A checker reported a false `/safez` at the instant at which a recovering validator became whole. Its sampling may explain that.
-- With a clock that is 5 s off and one of two listed nodes paused, `submit --file --timeout 10` ended as `unknown`.
 
 These were refuted:
 
@@ -44,5 +43,4 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 |---|---|
 | Keys | `member-records/` could fill a small key volume. SIGTERM while votes are withheld exited with 1 once. |
 | Clients | A hung database may double the sink's timeout. |
-| Clients | A search beyond the log without a quorum says "cannot determine the current members", which misleads. |
 | Proxies | A local user could bind HAProxy's abstract socket before it starts. |
