@@ -1,4 +1,4 @@
-//! Limits how often a link changes its route.
+//! Limits how often a link changes its route, or a wrong address is dialed.
 
 use std::time::Duration;
 

@@ -3,6 +3,7 @@
 //! Attempts overlap, as in RFC 8305, but the race ends only once TLS has authenticated the peer. An
 //! address that drops packets, accepts and stays silent, or leads elsewhere thus delays no other.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,7 +20,8 @@ use tokio_rustls::TlsStream;
 
 use super::Handshaker;
 use super::addresses::open_socket;
-use super::handshake::Purpose;
+use super::backoff::FlapBackoff;
+use super::handshake::{Purpose, WrongValidator};
 use super::liveness::scale_timeout;
 use super::resolver::Resolver;
 use crate::listener::HANDSHAKE_TIMEOUT;
@@ -47,6 +49,9 @@ pub struct Dialer<'a> {
     resolvers: Vec<Resolver>,
     /// The address of the latest success, which is tried first.
     preferred_address: Option<SocketAddr>,
+    /// The addresses at which another validator has answered. A hostile member's record can name
+    /// them, so that all honest validators flood their owner with handshakes.
+    wrong_addresses: BTreeMap<SocketAddr, FlapBackoff>,
     /// Counts attempts, to take the addresses in turn.
     next_index: usize,
     /// `None` while nothing has failed since the latest connection.
@@ -78,6 +83,7 @@ impl<'a> Dialer<'a> {
             purpose,
             resolvers,
             preferred_address: None,
+            wrong_addresses: BTreeMap::new(),
             next_index: 0,
             next_warning_at: None,
         }
@@ -95,7 +101,12 @@ impl<'a> Dialer<'a> {
                         self.preferred_address = Some(address);
                         return stream;
                     }
-                    Err(error) => self.record_failure(&error.context(address)),
+                    Err(error) => {
+                        if error.is::<WrongValidator>() {
+                            self.wrong_addresses.entry(address).or_default().record_change();
+                        }
+                        self.record_failure(&error.context(address));
+                    }
                 },
                 result = finish_lookup(&mut self.resolvers) => match result {
                     Ok(()) if had_address => {}
@@ -145,12 +156,17 @@ impl<'a> Dialer<'a> {
                     && attempt.started_at.elapsed() < interval
             })
         };
+        (self.wrong_addresses).retain(|address, _| addresses.contains(address));
+        let is_delayed = |address: &SocketAddr| {
+            (self.wrong_addresses.get(address)).is_some_and(|it| !it.get_delay().is_zero())
+        };
         let preferred = (self.preferred_address.take()).filter(|it| addresses.contains(it));
         let rotation = (0..addresses.len()).map(|_| {
             self.next_index += 1;
             addresses[(self.next_index - 1) % addresses.len()]
         });
-        (preferred.into_iter().chain(rotation)).find(|address| !is_in_handshake(address))
+        (preferred.into_iter().chain(rotation))
+            .find(|address| !is_in_handshake(address) && !is_delayed(address))
     }
 
     fn start_attempt(&mut self, attempts: &mut Vec<Attempt<'a>>) {

@@ -82,6 +82,11 @@ pub struct Handshaker {
     upgrades: Option<UpgradeNotices>,
 }
 
+/// TLS has authenticated another member than the dialed one.
+#[derive(Debug, thiserror::Error)]
+#[error("the address belongs to validator {0}")]
+pub struct WrongValidator(MemberId);
+
 impl Handshaker {
     pub fn new(network_id: Digest, roster: Arc<PeerRoster>) -> Self {
         Self {
@@ -140,7 +145,7 @@ impl Handshaker {
         }
         let stream = result.map_err(describe_tls_error)?.into();
         let (actual, _) = self.identify_peer(&stream)?;
-        ensure!(actual == peer, "the address belongs to validator {actual}");
+        ensure!(actual == peer, WrongValidator(actual));
         Ok(stream)
     }
 

@@ -845,6 +845,29 @@ async fn message_from_before_the_first_link_arrives_first() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn address_of_another_validator_is_dialed_ever_less_often() {
+    let network = TestNetwork::new(1);
+    let [handshaker, victim] = [0, 2].map(|index| network.create_handshaker(index));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let names = [listener.local_addr().unwrap().to_string()];
+    let (purpose, get_delay_bound) = (Purpose::Link(Route::Direct), || TIMEOUT / 8);
+    let mut dialer =
+        dialer::Dialer::new(&handshaker, MemberId(1), &names, purpose, &get_delay_bound);
+    let accept_handshakes = async {
+        let started_at = Instant::now();
+        for _ in 0..3 {
+            let (socket, _) = listener.accept().await.unwrap();
+            assert!(victim.accept(socket, async {}).await.is_err());
+        }
+        started_at.elapsed()
+    };
+    tokio::select! {
+        _ = dialer.open_stream() => panic!("the wrong validator was accepted"),
+        elapsed = accept_handshakes => assert!(elapsed >= Duration::from_secs(3), "{elapsed:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stall_of_the_mesh_thread_loses_no_message() {
     let network = TestNetwork::new(1);
     let mut receiver = network.start_endpoint(0, Channel::Control, &[]).await;

@@ -150,17 +150,22 @@ impl<'a> Quota<'a> {
     /// Waits until `byte_count` may pass. `byte_rate` is the channel's limit for all requesters.
     async fn charge_read(&self, is_bulk: bool, byte_count: usize, byte_rate: usize) {
         let created_at = self.server.created_at;
-        let cost = byte_count.max(byte_rate / READS_PER_SECOND);
+        let slice_bytes = byte_rate / READS_PER_SECOND;
+        let cost = byte_count.max(slice_bytes);
         // Borrowing leaves half of the burst, so that it delays no requester within its share.
         let total = self.server.total.bytes[usize::from(is_bulk)].try_lock();
         let can_borrow = total.is_ok_and(|it| it.get_ready_time(BURST / 2) <= created_at.elapsed());
         for (account, divisor) in self.accounts.into_iter().skip(can_borrow.into()) {
-            let mut bucket = account.bytes[usize::from(is_bulk)].lock().await;
-            let ready_time = bucket.get_ready_time(BURST);
-            if ready_time > created_at.elapsed() {
-                sleep_until(created_at + ready_time).await;
+            // Tunnels take turns by slices, or a hostile target's reads would delay honest votes.
+            for offset in (0..cost).step_by(slice_bytes) {
+                let mut bucket = account.bytes[usize::from(is_bulk)].lock().await;
+                let ready_time = bucket.get_ready_time(BURST);
+                if ready_time > created_at.elapsed() {
+                    sleep_until(created_at + ready_time).await;
+                }
+                let slice_cost = slice_bytes.min(cost - offset);
+                bucket.charge(created_at.elapsed(), slice_cost, byte_rate / divisor);
             }
-            bucket.charge(created_at.elapsed(), cost, byte_rate / divisor);
         }
     }
 }
@@ -305,6 +310,34 @@ mod tests {
         }
         let evicted = slots.iter().filter(|slot| slot.eviction.is_cancelled());
         assert_eq!(evicted.count(), 9);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn flooding_targets_delay_another_tunnel_of_their_requester_by_under_a_delay_bound() {
+        let server = RelayServer::new(512);
+        let flood_tunnel = async |requester| {
+            let quota = server.get_quota(requester, MEMBER_COUNT);
+            loop {
+                quota
+                    .charge_read(false, READ_BYTES, CONTROL_BYTE_RATE)
+                    .await;
+            }
+        };
+        let requesters = (0..HONEST.0).map(MemberId).chain([HONEST; 9]);
+        let measure_vote_delay = async {
+            let (quota, mut max_delay) = (server.get_quota(HONEST, MEMBER_COUNT), Duration::ZERO);
+            for _ in 0..10 {
+                tokio::time::sleep(BURST).await;
+                let sent_at = Instant::now();
+                quota.charge_read(false, 200, CONTROL_BYTE_RATE).await;
+                max_delay = max_delay.max(sent_at.elapsed());
+            }
+            max_delay
+        };
+        tokio::select! {
+            _ = join_all(requesters.map(flood_tunnel)) => unreachable!(),
+            delay = measure_vote_delay => assert!(delay < Duration::from_millis(100), "{delay:?}"),
+        }
     }
 
     #[tokio::test(start_paused = true)]
