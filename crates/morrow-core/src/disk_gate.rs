@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::io::{Input, MemberInput, MemberOutput, Now, Output, Refusal, Ticket};
 use crate::machine::Machine;
-use crate::pacemaker::delays::MAX_SYNC_WAIT;
+use crate::pacemaker::delays::{MAX_SYNC_WAIT, get_max_sync_wait};
 use crate::status::Status;
 
 /// The longest time between two ticks while a write is unsynced.
@@ -39,6 +39,8 @@ pub struct DiskGate {
     busy_time: Duration,
     vote_log: PendingWrites,
     data_log: PendingWrites,
+    /// Follows the current epoch's Δ.
+    max_sync_wait: Duration,
     is_stalled: bool,
     refused_tickets: VecDeque<Ticket>,
 }
@@ -52,6 +54,7 @@ impl DiskGate {
             busy_time: Duration::ZERO,
             vote_log: PendingWrites::default(),
             data_log: PendingWrites::default(),
+            max_sync_wait: MAX_SYNC_WAIT,
             is_stalled: false,
             refused_tickets: VecDeque::new(),
         }
@@ -62,6 +65,11 @@ impl DiskGate {
         let logs = [&self.vote_log, &self.data_log].into_iter();
         let oldest = logs.filter_map(|log| log.written_at.front()).min();
         oldest.map_or(Duration::ZERO, |time| self.busy_time - *time)
+    }
+
+    /// Returns whether the machine is disconnected.
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
     }
 
     fn has_pending_writes(&self) -> bool {
@@ -80,7 +88,7 @@ impl Machine for DiskGate {
                 Input::DataSynced { count } => self.data_log.record_sync(count),
                 _ => {}
             }
-            self.is_stalled = self.get_sync_wait() >= MAX_SYNC_WAIT;
+            self.is_stalled = self.get_sync_wait() >= self.max_sync_wait;
         }
         match input {
             Input::Message { .. } | Input::Malformed { .. } if self.is_stalled => {}
@@ -105,6 +113,10 @@ impl Machine for DiskGate {
                     if self.is_stalled =>
                 {
                     continue;
+                }
+                Output::Peers(ref table) => {
+                    let delay_bound_ms = table.configuration.change.parameters.delay_bound_ms;
+                    self.max_sync_wait = get_max_sync_wait(Duration::from_millis(delay_bound_ms));
                 }
                 Output::WriteLog(_) => self.vote_log.written_at.push_back(self.busy_time),
                 Output::WriteData(_) => self.data_log.written_at.push_back(self.busy_time),

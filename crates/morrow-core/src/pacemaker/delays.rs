@@ -63,7 +63,7 @@ pub const HANDOVER_GRACE_PERIOD: DeltaPercent = DeltaPercent(500);
 /// How long after an epoch's first block a departed member may connect, to learn that it has left.
 pub const DEPARTURE_PERIOD: DeltaPercent = DeltaPercent(5000);
 
-/// A disk is stalled while a write has waited this long for its sync.
+/// A disk is stalled while a write has waited this long for its sync, unless Δ allows longer.
 pub const MAX_SYNC_WAIT: Duration = Duration::from_secs(5);
 
 /// The time between repetitions of a query that is not urgent, in heartbeat periods.
@@ -85,6 +85,11 @@ pub const STALLED_ANSWER_HEARTBEATS: u32 = 3;
 /// a block can correct a Δ that is far too small.
 pub fn get_max_delay_estimate(network: &Network) -> Duration {
     network.get_delay(2000).max(Duration::from_secs(2))
+}
+
+/// Returns the wait for a sync at which a disk is stalled. A write can wait for two syncs.
+pub fn get_max_sync_wait(delay_bound: Duration) -> Duration {
+    MAX_SYNC_WAIT.max(delay_bound * 2)
 }
 
 /// Returns how much longer blocks may be apart at `delay_estimate` before they count as stalled.

@@ -147,3 +147,24 @@ fn returning_validator_is_not_healthy_until_it_has_the_blocks_that_it_missed() {
     cluster.run_until(|cluster| cluster.get_status(1).is_safe_to_stop());
     assert!(cluster.get_status(0).durable_height >= height);
 }
+
+#[test]
+fn sync_within_the_delay_bound_is_no_stall() {
+    let parameters = Parameters {
+        delay_bound_ms: 10_000,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::new(4, parameters);
+    for (index, sync_seconds) in [9, 8, 7, 6].into_iter().enumerate() {
+        cluster.nodes[index].log_sync_time = Duration::from_secs(sync_seconds);
+        cluster.start(index);
+    }
+    cluster.run_for(300_000);
+    let status = cluster.get_status(0);
+    assert!(
+        status.finalized_height.0 >= 10,
+        "{}",
+        status.finalized_height
+    );
+    assert_eq!(status.finalized_view.0, status.finalized_height.0);
+}
