@@ -11,7 +11,7 @@ On 150 machines, receipts stopped for 10 and 12 s at a power cut of all validato
 
 **Options.** Waiting for a quorum before sending still loses the messages to the other honest peers. Keeping every kind would make late health queries look like slow links.
 
-**Measurements.** These are the seconds from the start of the processes until the second new block was durable at one validator, with three cuts each. All processes shared eight cores of a busy machine, with data in memory and a development build.
+**Measurements.** These are the seconds from the start of the processes until one validator's durable height was two above the finalized height that it first reported, with three cuts each. All processes shared eight cores of a busy machine, with data in memory and a development build.
 
 | Validators | Before | After | Until the votes resume |
 |---|---|---|---|
@@ -19,5 +19,8 @@ On 150 machines, receipts stopped for 10 and 12 s at a power cut of all validato
 | 49 at 200/s | 4.6 to 5.2 | 3.6 to 6.4 | 1.9 to 3.3 |
 
 With 16, the first view failed in every cut before the fix, and in none after it. With 49, each process needed 0.2 to 0.4 s of CPU time until it voted, so the shared cores set the time, and the first view still failed.
+
+With 150 processes, Δ = 500 ms and two cuts each, that took 17 and 19 s before the fix and 20 and 41 s after it, on saturated cores. A process had used 0.9 to 1.0 s of CPU time when it voted, 0.4 s of it on the thread of the handshakes. That is 18 s for all of them on eight cores, and the median voted after 12 to 21 s.
+So those runs show only that a start costs about a second of CPU time. Whether 150 machines now resume within 5 s was not measured, and neither was a start with a full duplicate window.
 
 **Tests.** `message_from_before_the_first_link_arrives_first` and `replays_are_limited_by_kind_size_count_and_time`.
