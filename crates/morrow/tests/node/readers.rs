@@ -195,7 +195,7 @@ fn evidence_under_a_later_key_needs_no_updated_genesis_file() {
 fn header_only_stream_has_one_chunk_without_transfers_for_each_block() {
     let network = TestNetwork::start(&[]);
     let account = crate::payments::Account::generate(&network, "bank");
-    let line = format!("{} --directory .", account.format_single("r1", 1));
+    let line = account.format_single("r1", 1);
     let height = network.run_json(&line)[0]["height"].as_u64().unwrap();
     let url = format!("http://{}", network.get_address(0, 1));
     let read_chunks = async |is_header_only| {
