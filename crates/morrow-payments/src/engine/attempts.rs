@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use morrow_types::TransferId;
 
 use super::{Entry, IndexKey};
@@ -30,6 +30,8 @@ pub struct Attempts {
     originals: HashMap<Tag, Option<Box<Entry>>>,
     /// Those that this service has appended to its attempt log. One in `recorded` hides that of its tag.
     deferred: HashMap<Tag, Box<Entry>>,
+    /// The tags of `deferred` whose attempts `recorded` may lack. An overload can leave millions of others.
+    unrecorded_tags: HashSet<Tag>,
     /// The further keys of the attempts with random ids, removed ones included.
     random_id_keys: BTreeSet<(IndexKey, Tag)>,
     next_number: u64,
@@ -88,6 +90,7 @@ impl Attempts {
         let tag = attempt.tag;
         if attempt.is_deferred {
             self.deferred.insert(tag, attempt.into());
+            self.unrecorded_tags.insert(tag);
         } else {
             let original = self.recorded.insert(tag, attempt.into());
             self.originals.entry(tag).or_insert(original);
@@ -123,21 +126,17 @@ impl Attempts {
                 copy.add_spellings(previous);
             }
             self.deferred.insert(*tag, copy);
+            self.unrecorded_tags.insert(*tag);
         }
         self.get(tag)
     }
 
-    /// Returns the deferred attempts that add something to the recorded ones. An overload can leave millions
-    /// of others until the slot ends.
-    pub fn list_unrecorded(&self) -> Vec<Entry> {
-        let is_recorded = |attempt: &Entry| {
-            self.recorded.get(&attempt.tag).is_some_and(|it| {
-                (it.id, &it.reference) == (attempt.id, &attempt.reference)
-                    && (attempt.competitors.keys()).all(|text| it.competitors.contains_key(text))
-            })
-        };
-        let deferred = self.deferred.values().map(Box::as_ref);
-        let mut attempts = Vec::from_iter(deferred.filter(|it| !is_recorded(it)).cloned());
+    /// Returns the deferred attempts that have changed since the last call, or whose recorded copies
+    /// [`Self::load_update`] has changed. The caller must record them.
+    pub fn take_unrecorded(&mut self) -> Vec<Entry> {
+        let tags = std::mem::take(&mut self.unrecorded_tags).into_iter();
+        let mut attempts =
+            Vec::from_iter(tags.filter_map(|tag| Some((**self.deferred.get(&tag)?).clone())));
         attempts.sort_unstable_by_key(|it| it.row_id);
         attempts
     }
@@ -152,6 +151,7 @@ impl Attempts {
 
     pub fn take_deferred(&mut self, tag: &Tag, id: TransferId) -> Option<Entry> {
         self.deferred.get(tag).filter(|it| it.id == id)?;
+        self.unrecorded_tags.remove(tag);
         self.deferred.remove(tag).map(|it| *it)
     }
 
@@ -184,6 +184,12 @@ impl Attempts {
 
     /// Discards the changes since [`Self::take_update`], and applies those that others have stored.
     pub fn load_update(&mut self, update: AttemptUpdate) {
+        let changed_tags = (self.originals.keys()).chain(update.changes.iter().map(|it| &it.0));
+        match update.is_complete {
+            true => self.unrecorded_tags.extend(self.deferred.keys()),
+            false => (self.unrecorded_tags)
+                .extend(changed_tags.filter(|it| self.deferred.contains_key(*it))),
+        }
         for (tag, original) in self.originals.drain() {
             self.recorded.remove(&tag);
             self.recorded.extend(original.map(|it| (tag, it)));
@@ -230,10 +236,10 @@ mod tests {
             is_deferred: true,
             ..Entry::new(0, TransferId::new(1, &[1; 10]), [0; 16])
         });
-        let attempt = attempts.list_unrecorded().remove(0);
+        let attempt = attempts.take_unrecorded().remove(0);
         attempts.record(attempt);
-        assert!(attempts.list_unrecorded().is_empty());
+        assert!(attempts.take_unrecorded().is_empty());
         attempts.load_update(AttemptUpdate::default());
-        assert_eq!(attempts.list_unrecorded().len(), 1);
+        assert_eq!(attempts.take_unrecorded().len(), 1);
     }
 }

@@ -142,7 +142,7 @@ impl Engine {
 
     /// The deferred attempts stay, in case the commit fails.
     fn store_deferred_attempts(&mut self) -> Result<()> {
-        (self.attempts.list_unrecorded().into_iter()).try_for_each(|it| self.store_attempt(it))
+        (self.attempts.take_unrecorded().into_iter()).try_for_each(|it| self.store_attempt(it))
     }
 
     fn store_attempt(&mut self, attempt: Entry) -> Result<()> {

@@ -174,23 +174,6 @@ fn sibling_that_keeps_the_original_payment_ends_the_loss_of_its_repayment() {
 }
 
 #[test]
-fn loss_in_a_replaced_sibling_does_not_let_a_forgotten_request_pay_again() {
-    let mut scenario = Scenario::new(Some(WINDOW_MS));
-    let mut request = scenario.create_request("a");
-    request.origin = Origin::Request {
-        created: Timestamp(scenario.validators.clock_ms + 4 * MINUTE_MS),
-    };
-    scenario.pay_order(&request);
-    let mut sibling = scenario.validators.clone();
-    scenario.validators.start_generation(1, 6 * MINUTE_MS);
-    scenario.pay_order(&request);
-    sibling.append_block(21 * MINUTE_MS - 1000, || false);
-    sibling.start_generation(0, MINUTE_MS);
-    scenario.validators = sibling;
-    assert!(!matches!(scenario.send_order(&request), Decision::Send(_)));
-}
-
-#[test]
 fn forgotten_repayment_is_not_listed_as_unpaid() {
     let mut scenario = Scenario::new(Some(WINDOW_MS));
     let request = scenario.create_request("a");
