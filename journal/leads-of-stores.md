@@ -18,6 +18,9 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | A failed read deletes other documents. | [Fixed](bugs/failed-read-deletes-documents.md) |
 | Proofs are verified in two ways. | [Fixed](bugs/earlier-generation-proof-is-not-recovered.md) |
 | `archive stream` chooses a damaged object. | [Fixed](bugs/stream-stops-at-superseded-object.md) |
+| A refusal's next height ignores the archive. | [Fixed](bugs/next-height-skips-archived-blocks.md) |
+| `prepare` restores only the latest handovers. | [Fixed](bugs/restore-omits-earlier-handovers.md) |
+| An archive with a withdrawn tail cannot be imported. | [Fixed](bugs/import-refuses-archive-with-withdrawn-tail.md) |
 | A cut in `dkg card` leaves no `origin`. | [Fixed](bugs/interrupted-card-lacks-origin.md). Its test was not run without the fix. |
 | A restored data directory with `documents/` stays readable by all. | That name no longer marks the directory as shared. |
 | `propose --allow-history-loss` needs `--remove`, although an error recommends it without. | It no longer does. |
@@ -36,5 +39,15 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 |---|---|
 | `archive receipt` derives `absent` from unverified lane indexes. | `ArchiveReader` compares them with the header, whose certificate is then verified. See `altered_lane_indexes_prove_no_absence`. |
 | A joiner is not whole beside a member that stalls downloads. | By reading: that member may have the blocks, and a timeout does not show that it has pruned them. The joiner votes and is in service meanwhile. `history_that_only_a_stopped_peer_holds_stays_missing_until_it_returns` requires this. |
+| An approval is lost in a power cut, with its unsynced proposal. | `strace` of a validator that had only fetched the proposal showed its sync, that of the approval, the rename and the directory's sync, during `approve`. No power was cut. |
+| `member-records/` fills a small key volume. | By reading: a record has at most 32 KiB, so 150 members take under 5 MB. The manual now says so. |
 | SIGTERM exits with 1 while votes are withheld. | By reading: the vote log's thread cannot finish, so the stop times out as with a stalled disk. No vote has left. |
 | A start does not notice a truncated older segment. | By reading: every read is checksummed, so no answer is wrong. The same truncation just after a start goes unnoticed for longer. |
+
+## Not tried
+
+- A start on a volume without inodes prunes nothing if it has an archive, and relies on the reserve.
+- An object store below 7 Mbit/s may time out on one large object for good. Amazon's Object Lock needs a checksum header.
+- After a lost index, the frames that follow a damaged one are not restored from their object.
+- The erasure skips temporary copies of a secret that are younger than 60 s, and may not return to them.
+- `restore_proposal` uses version 0, so it fails for a member with a proposal of its own.

@@ -12,6 +12,8 @@ Each way out breaks a promise, so none of these was built:
 | Option | What it breaks |
 |---|---|
 | Prune by default, or when space is low | A flood could then erase acknowledged blocks on every validator at once. |
+| Prune when space is low, but only verified blocks of an archive | It helps only nodes with an archive, whose operators can set a period without any loss. With one shared bucket, a flood would leave a single copy against the operator's setting. |
+| A storage quota for each lane | A quota that never refills stops an honest bank for good. One that refills is a rate cap, which admins can already set, and any positive rate fills the disk. |
 | Stop lending unused rate when space is low | A third of the lanes keep a third of the budget, so this only delays the stop, and it throttles honest banks. |
 
 **What changed.** The documented remedy now works: a start with `retention_hours` needs no free space (`bugs/full-disk-refuses-retention.md`).

@@ -150,6 +150,34 @@ impl Archive {
         None
     }
 
+    /// Adds the predecessor of each of `handovers`, which is in the object with the block before it.
+    /// Every disk may have lost them, and an export or an import of their epochs needs them.
+    fn add_earlier_handovers(
+        &self,
+        handovers: &mut BTreeMap<u64, Arc<Handover>>,
+        verifier: &Arc<LogVerifier>,
+    ) -> Result<()> {
+        let mut end_epoch = u64::MAX;
+        while let Some((&epoch, handover)) =
+            handovers.range(2.min(end_epoch)..end_epoch).next_back()
+        {
+            let Height(height) = handover.certified.header.height;
+            end_epoch = epoch;
+            if handovers.contains_key(&(epoch - 1)) {
+                continue;
+            }
+            self.visit_objects(height - 1..height, |mut object| {
+                // With no height, only its handovers are read.
+                object.heights.end = object.heights.start;
+                for handover in self.read_object(&object, verifier, |_| Ok(()))? {
+                    handovers.entry(handover.get_epoch()).or_insert(handover);
+                }
+                Ok(ControlFlow::<()>::Continue(()))
+            })?;
+        }
+        Ok(())
+    }
+
     /// Also stores the blocks with early ids, as far as they are intact.
     fn write_window(
         &self,
@@ -183,7 +211,14 @@ impl Archive {
             })?;
         }
 
-        for stored in storage.reader.read_handovers()? {
+        let stored_handovers = storage.reader.read_handovers()?;
+        (verified.handovers).extend(
+            stored_handovers
+                .iter()
+                .map(|it| (it.get_epoch(), it.clone())),
+        );
+        self.add_earlier_handovers(&mut verified.handovers, verifier)?;
+        for stored in stored_handovers {
             verified.handovers.remove(&stored.get_epoch());
         }
         let handovers = verified.handovers.into_values();

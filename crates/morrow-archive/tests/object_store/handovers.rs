@@ -137,3 +137,28 @@ fn handover_without_its_earlier_links_is_not_taken_from_a_file() {
     while reader.read_chunk().unwrap().is_some() {}
     assert_eq!(reader.list_missing_handovers(&verifier), [2]);
 }
+
+#[test]
+fn restore_brings_the_handovers_before_the_duplicate_window() {
+    let (mut chain, mut node) = (create_chain(1, 0), Node::new(Default::default(), 1));
+    let mut configuration = Configuration::from_genesis(&create_genesis());
+    for _ in 0..3 {
+        configuration.change = configuration.create_change();
+        let [_, handover] = chain.add_handover(configuration.clone());
+        write_records(&mut node.storage, &[handover]);
+        (0..80).for_each(|_| drop(chain.add_block(2_000)));
+    }
+    node.follow_chain(&chain, |_| ());
+    node.upload_blocks(true).unwrap();
+
+    let mut wiped = Node::new(node.store, 1);
+    (wiped
+        .archive
+        .restore_latest_blocks(&mut wiped.storage, &create_verifier()))
+    .unwrap();
+    let handovers = wiped.storage.reader.read_handovers().unwrap();
+    assert_eq!(
+        Vec::from_iter(handovers.iter().map(|it| it.get_epoch())),
+        [1, 2, 3]
+    );
+}

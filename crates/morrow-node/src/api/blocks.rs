@@ -352,7 +352,10 @@ impl BlockSource {
         }
         let gaps = self.reader.blocks.get_missing();
         let gap = gaps.iter().find(|gap| gap.contains(&height));
+        let archived_height = self.reader.find_archived_height(height.plus(1));
         let next_height = gap.map(|gap| gap.end().plus(1));
+        let next_height =
+            next_height.map(|it| archived_height.map_or(it, |archived| it.min(archived)));
         let is_pruned = gap.is_some_and(|gap| self.health.get_log_state().is_gap_pruned(gap));
         let mut status = match next_height {
             Some(next_height) if is_pruned => Status::out_of_range(format!(

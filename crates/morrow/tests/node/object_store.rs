@@ -396,6 +396,25 @@ fn archive_key_is_sealed_like_the_other_keys() {
 }
 
 #[test]
+fn refusal_of_a_pruned_block_names_the_first_archived_one() {
+    let mut network = create_archiving_network();
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_pruned(index, 100));
+    network.stop_validator(2, Signal::KILL);
+    network.run_script("rm -r validator-2/data");
+    network.edit_config(2, |config| {
+        config.retention_hours = Some(24.0);
+        config.archive.as_mut().unwrap().first_height = 40.try_into().ok();
+    });
+    network.start_validators(2..3);
+    network.wait_for_metric(2, "morrow_whole", 1.0);
+    let output = network.run_client(&format!(
+        "follow --genesis genesis.json {} --from-height 1 --to-height 1",
+        network.get_node_flag(2)
+    ));
+    assert_failure(&output, 1, "the next height is 40");
+}
+
+#[test]
 fn members_without_an_archive_fetch_the_kept_blocks_from_a_prepared_one() {
     let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "2000"]);
     network.run_script("mkdir store");

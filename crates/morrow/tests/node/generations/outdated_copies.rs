@@ -64,6 +64,24 @@ fn approver_with_evidence_of_a_removal_refuses_the_earlier_members() {
 }
 
 #[test]
+fn observer_imports_the_kept_blocks_of_an_archive_with_withdrawn_ones() {
+    let mut network = TestNetwork::start(&[]);
+    let kept_height = network.write_receipt("kept.json");
+    network.read_blocks(0, kept_height);
+    network.back_up_founders();
+    network.read_blocks(0, network.write_receipt("lost.json") + 2);
+    network.stop_founders(Signal::TERM);
+    network.read_output(
+        "archive export --data-directory validator-0/data --genesis genesis.json --output old.archive",
+    );
+    network.restore_data("0-3");
+    network.read_output("recover rehearse --directory .");
+    network.read_output(&format!(
+        "observe --directory . --data-directory copy --import old.archive --to-height {kept_height}"
+    ));
+}
+
+#[test]
 fn observer_that_was_paused_during_a_generation_takes_no_withdrawn_block() {
     let mut network = TestNetwork::start(&[]);
     network.back_up_founders();
