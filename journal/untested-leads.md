@@ -41,6 +41,5 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 
 | Area | Lead |
 |---|---|
-| Keys | `member-records/` could fill a small key volume. SIGTERM while votes are withheld exited with 1 once. |
 | Clients | A hung database may double the sink's timeout. |
 | Proxies | A local user could bind HAProxy's abstract socket before it starts. |
