@@ -8,7 +8,7 @@ Models noted these from reading. Each real one is fixed, and has a test in `morr
 | A search on a halted network waits 5 s for a silent node at each step. | Real | Once f + 1 unready nodes agree on a header, the others get 1 s. | `silent_node_does_not_delay_each_header_of_a_halted_network` |
 | The discovery of members waits 10 s for a silent node before it reports a change or polls again. | Real | Each request runs and reports by itself. | `silent_node_does_not_delay_the_discovery_of_a_change` |
 | A follower identifies sources by their URL, which a hostile record can copy. | Real: that member's refusal excluded the honest one. | A source is its member id and its URL. | `refusal_does_not_count_for_another_member_with_the_same_url` |
-| A wrong clock and a paused node end a submission as `unknown`. | [Real](bugs/skewed-submit-unknown.md) | | |
+| A wrong clock and a paused node end a submission as `unknown`. | [Intended without a quorum, and one needless wait was real](bugs/skewed-submit-unknown.md) | | |
 | Withdrawn blocks look new while block time is ahead. | [Real](bugs/old-header-proves-generation.md) | | |
 
 These were only read again.

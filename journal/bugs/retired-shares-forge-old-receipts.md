@@ -22,6 +22,9 @@ And a submission confirmed a header before it had matched the receipt to its tra
 **Cost.** The first read of a retired block needs up to two more rounds of requests. From a single holder, it needs all headers up to the handover: a follower waits, and other reads fail after 15 s and continue when repeated.
 A block that fewer than f + 1 members store, below a gap in every node's log, can be read only from a node that is listed alone.
 
+`follow` read about 2,900 empty blocks of a retired key from four real validators, in three alternating runs on a busy machine. A debug build of this client took 6.9 to 8.2 s, against 6.7 to 6.8 s for release 0.5.0. From validators of 0.5.0, it took 5.4 to 6.1 s, against 4.7 to 5.7 s.
+With two listed nodes, one of them paused, it took 15 s, which includes two waits of 5 s.
+
 **Tests.** `history.rs` in `morrow-client`, and `test_history.py`. Following 500 retired blocks takes under 100 calls.
 
 ## The first attempt
