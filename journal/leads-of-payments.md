@@ -34,3 +34,5 @@ Models noted these while they tested releases 0.4.0 to 0.5.1.
 
 - A gateway of release 0.5.0 or earlier without a window ignores the second payment of a reference that another copy's window has forgotten. If it gets a window later, a retry may be paid again.
 - After a restore for release 0.3.0 beside a later lock file, the next conversion may set that release's write-ahead log aside.
+- A gateway does not fetch the earlier receipts of its predecessors.
+- After a generation, an attempt that a deadline has rejected may be listed as possibly acknowledged.

@@ -28,7 +28,7 @@ A predecessor's state file also records the first payment from the cutover on. I
 
 ## What remains
 
-A release before 0.5.1 and `submit --id` read no announcement. A copy can sign between the cutover and a late announcement. A key in a token is announced only by its own processes, because its successor cannot sign for it.
+A release before 0.5.1 and `submit --id` read no announcement. A copy can sign between the cutover and a late announcement, or [skip its block](skip-hides-announcement.md). A key in a token is announced only by its own processes, because its successor cannot sign for it.
 
 ## Cost
 

@@ -32,7 +32,7 @@ That state file sees the same log as for a repeat of a prompt payment, so only m
 
 ## Cost
 
-On another copy, a retry with a new creation time conflicts after five minutes. So does a request from before a generation, or from its first ten minutes, if the outage lasted about a window.
+A retry with a new creation time conflicts after five minutes. On another copy, so does a request from before a generation, or from its first ten minutes, if the outage lasted about a window.
 A second lost use needs another reference.
 
 ## Test

@@ -12,6 +12,7 @@ A model that read the journal of release 0.5.0 found it. **It is fixed for Morro
 | The gateway writes its changes to a second file | Every read of the engine would need a second index, and other processes would need to merge it after a kill. |
 
 **Open.** A transaction of another program, such as `sqlite3`, still holds the lock for as long as it likes. The documented backup only reads.
+A model that tested the fix found that Linux ignores the timer's signal for a container's process 1. Only a process outside its namespace can kill that, so the manual asks for an init.
 
 **Cost.** Such a process dies, and must be run again. Each of its commits beside a gateway starts a thread.
 

@@ -20,7 +20,7 @@ Another copy knows only the payment's time, and has [stricter limits](repeated-l
 
 ## Options
 
-A bound of five minutes would refuse a retry with a fresh creation time, even without a window.
+A bound of five minutes would refuse a retry with a fresh creation time, even without a window. With one, it [proved necessary](window-repeat-with-later-time-pays-twice.md).
 
 ## Cost
 

@@ -118,7 +118,7 @@ impl Engine {
             anchors.last_transfer_ms = receipt.certified.header.timestamp_ms;
         }
         if get_tag(&settlement.id) == self.account.cutover_tag {
-            self.apply_announcement(receipt);
+            self.apply_announcement(settlement.height, receipt.transfer.to_ref());
             return Ok(false);
         }
         let (id, entry) = (settlement.id, self.find_entry_by_id(settlement.id)?);

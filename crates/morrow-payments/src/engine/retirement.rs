@@ -1,7 +1,7 @@
 //! The end of a key's payments.
 
 use anyhow::{Result, anyhow};
-use morrow_types::Receipt;
+use morrow_types::{Height, Receipt, TransferRef};
 
 use super::Engine;
 use crate::Timestamp;
@@ -51,9 +51,9 @@ impl Engine {
 
     /// Any transfer with the announcement's tag counts, or a thief could take that id in every slot and so
     /// keep the successor from paying.
-    pub(super) fn apply_announcement(&mut self, receipt: &Receipt) {
-        self.summary.announcement = Some((self.network_number, receipt.certified.header.height));
-        let announced = Retirement::parse_announcement(receipt.transfer.to_ref().get_memo());
+    pub fn apply_announcement(&mut self, height: Height, transfer: TransferRef) {
+        self.summary.announcement = Some((self.network_number, height));
+        let announced = Retirement::parse_announcement(transfer.get_memo());
         let Some(Retirement {
             cutover,
             successor: Some(successor),
@@ -69,6 +69,21 @@ impl Engine {
         }
         let earliest = self.summary.announced_cutover.get_or_insert(cutover);
         *earliest = cutover.min(*earliest);
+    }
+
+    /// A release before 0.5.1 stores an announcement as a payment from the log, and reads on.
+    pub fn apply_stored_announcement(&mut self) -> Result<()> {
+        let tag = self.account.cutover_tag;
+        if let Some(row) = self.find_payment(&tag)?
+            && let Some(transfer) = row
+                .transfer
+                .as_ref()
+                .filter(|_| row.network_number == self.network_number)
+        {
+            self.apply_announcement(row.get_height(), transfer.to_ref());
+            self.remove_entry(&row);
+        }
+        Ok(())
     }
 
     pub fn set_retirement(&mut self, retirement: Retirement) -> Result<()> {

@@ -72,13 +72,12 @@ impl Engine {
         // A request is sent until its window ends, and ordered until that slot ends.
         let slot_ms = self.account.schedule.get_length_ms();
         let is_outside_window = self.summary.reference_window_ms.is_some_and(|window_ms| {
-            // A payment can be much later than its request, so its own time shows only that a request
-            // from after it is another one.
-            let max_delay_ms = entry.created.map_or(MAX_CREATION_LEAD_MS, |_| window_ms);
+            // A payment can be much later than its request, as after an outage or a generation.
             (entry.created).is_some_and(|it| it.0.abs_diff(created_ms) > window_ms)
                 || is_created_before(window_ms.saturating_add(slot_ms))
-                // The rule for files has a stricter test.
-                || (end_ms.saturating_add(max_delay_ms) < created_ms
+                // A later request is another one, and would outlast the memory of this payment. The rule for
+                // files has a stricter test.
+                || (end_ms + MAX_CREATION_LEAD_MS < created_ms
                     && origin.get_file_time().is_none())
                 || (entry.created != Some(Timestamp(created_ms))
                     && self.may_repay_other_use(end_ms, created_ms, window_ms))

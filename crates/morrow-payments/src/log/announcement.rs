@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
+use morrow_client::Outcome;
 use tokio::time::sleep;
 
 use super::{LogReader, Progress};
@@ -59,13 +60,26 @@ impl LogReader {
             let transfers = signing.await?;
             let submit = async {
                 for (_, transfer) in transfers {
-                    self.client.submit(transfer).await;
+                    // The follower may have passed or skipped the block that has this id.
+                    if let Outcome::Acknowledged(receipt) | Outcome::Conflict(receipt) =
+                        self.client.submit(transfer).await
+                    {
+                        let job = self.state_file.query(move |engine| {
+                            let height = receipt.certified.header.height;
+                            if height < engine.get_cursor().next_height {
+                                engine.apply_announcement(height, receipt.transfer.to_ref());
+                            }
+                            Ok(())
+                        });
+                        job.await?;
+                    }
                 }
                 sleep(RETRY_DELAY).await;
+                anyhow::Ok(())
             };
             tokio::select! {
                 result = self.wait_for_progress(|it| !self.needs_announcement(it)) => return result.map(drop),
-                () = submit => {}
+                result = submit => result?,
             }
         }
     }

@@ -309,11 +309,14 @@ fn request_never_gets_the_payment_of_another_use_of_its_reference() {
     let mut scenario = Scenario::new(Some(WINDOW_MS));
     let first = scenario.create_request("rent");
     let settlement = scenario.pay_order(&first);
-    scenario.advance_time(9 * MINUTE_MS);
+    scenario.advance_time(4 * MINUTE_MS);
     assert_eq!(
         scenario.get_settlement(&scenario.create_request("rent")),
         settlement
     );
+    // This request's own window would outlast the memory of the payment, so its retry would pay again.
+    scenario.advance_time(5 * MINUTE_MS);
+    scenario.assert_reuse_conflict(&scenario.create_request("rent"));
     scenario.advance_time(3 * MINUTE_MS);
     scenario.assert_reuse_conflict(&scenario.create_request("rent"));
     assert_eq!(scenario.get_settlement(&first), settlement);

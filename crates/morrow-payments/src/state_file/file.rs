@@ -205,6 +205,7 @@ impl Database {
                 if !is_alone {
                     return Ok(Vec::new());
                 }
+                engine.apply_stored_announcement()?;
                 migration::copy_pending_files(path, engine)
             })?;
             migrated_paths.iter().try_for_each(fs::remove_file)?;

@@ -39,7 +39,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NETWORK_ID")]
     adopt_state: Option<Digest>,
     /// Skip the blocks that every listed node has pruned, from this first unread one on. You confirm
-    /// that no other state file paid in them
+    /// that no other state file paid in them, and that the key file has any replacement of the key
     #[arg(
         long,
         value_name = "HEIGHT",
@@ -154,9 +154,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             return print_summary(&state_files, arguments.json).await;
         }
+        // An archive that fails at a withdrawn block still supplies its kept ones to each state file.
+        let mut result = Ok(());
         for state_file in &state_files {
-            import_archives(state_file, archive, &verifier).await?;
+            result = result.and(import_archives(state_file, archive, &verifier).await);
         }
+        result?;
         for path in receipt {
             let receipt = read_receipt_file(path, &network, &verifier)?;
             let signer = state_files.iter().find(|it| it.has_signed(&receipt));

@@ -155,3 +155,32 @@ fn known_issue_converted_digest_is_no_conflict_for_another_deadline() {
     let decision = decide_converted_repeat(DEADLINE_MS + 1, 0);
     assert_eq!(decision, "paid", "known issue: the equal request conflicts");
 }
+
+#[test]
+fn announcement_that_an_earlier_release_has_stored_as_a_payment_is_applied() {
+    let fixture = Fixture::load(5);
+    let cutover = crate::Timestamp(1);
+    let paid_count = fixture.run_transaction(|engine| {
+        let account = engine.account.clone();
+        let retirement = crate::rotation::Retirement {
+            cutover,
+            successor: Some(PublicKey([2; 32])),
+        };
+        let order = retirement.create_announcement(&account).unwrap();
+        let id = account.schedule.derive_id(1, &account.cutover_tag);
+        let transfer = order.payment.to_fields(account.sender, id);
+        let transfer = transfer
+            .sign_with(&account.network, |it| fixture.key.sign(it))
+            .unwrap();
+        engine.insert_entry(crate::engine::Entry {
+            settlement: Some((&create_receipt(transfer.clone(), Height(1))).into()),
+            transfer: Some(transfer),
+            ..crate::engine::Entry::from_payment(engine.network_number, id, &order.payment)
+        });
+        engine.get_paid_count()
+    });
+    fixture.run_transaction(|engine| {
+        assert_eq!(engine.find_passed_cutover(cutover), Some(cutover));
+        assert_eq!(engine.get_paid_count(), paid_count - 1);
+    });
+}

@@ -137,7 +137,10 @@ fn archive_from_before_a_generation_supplies_its_kept_payments() {
     );
     restore_backups(&mut network);
     account.restore_state(&backup);
-    let output = network.run_client(&account.format_command("reconcile", "--archive archive"));
+    let now = morrow_payments::Timestamp(morrow_client::get_unix_ms());
+    let flags = format!("--genesis genesis.json --predecessor bank.key --cutover {now}");
+    let successor = Account::generate_with_flags(&network, "new", &flags);
+    let output = network.run_client(&successor.format_command("reconcile", "--archive archive"));
     assert_failure(&output, 1, "are imported");
     let state_file = account.open_state_file(&network, "bank.key.state").unwrap();
     assert_eq!(
