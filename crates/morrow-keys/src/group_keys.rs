@@ -67,6 +67,8 @@ pub fn save_group_keys(key_directory: &KeyDirectory, table: &TrustTable) -> Resu
         &staged,
         serde_json::to_string_pretty(table.get_later_rows())? + "\n",
     )?;
-    fs::rename(&staged, &path).with_context(|| format!("cannot replace {}", path.display()))?;
+    // A validator repeats a failed write, which must not leave a file each time.
+    (fs::rename(&staged, &path).inspect_err(|_| _ = fs::remove_file(&staged)))
+        .with_context(|| format!("cannot replace {}", path.display()))?;
     Ok(File::open(key_directory.get_path()?)?.sync_all()?)
 }

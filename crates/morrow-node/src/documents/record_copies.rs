@@ -18,6 +18,8 @@ use super::store::replace_file;
 const DIRECTORY_NAME: &str = "member-records";
 /// Limits the synced writes that another member causes by replacing its record.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(60);
+/// The pause of all writes after one has failed.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The start time of the epoch in which the copy was saved, and the record.
 type SavedRecord = (u64, Arc<Document>);
@@ -27,7 +29,8 @@ pub struct RecordCopies {
     own_member: MemberId,
     saved: BTreeMap<MemberId, SavedRecord>,
     written_at: BTreeMap<MemberId, Instant>,
-    has_write_failed: bool,
+    /// The time of the last write, if it has failed.
+    failed_at: Option<Instant>,
 }
 
 impl RecordCopies {
@@ -47,7 +50,7 @@ impl RecordCopies {
             directory,
             own_member,
             written_at: BTreeMap::new(),
-            has_write_failed: false,
+            failed_at: None,
         }
     }
 
@@ -63,6 +66,9 @@ impl RecordCopies {
 
     /// Saves at most one record of `store` that is later than its copy, so that replication continues.
     pub(super) fn save_next_record(&mut self, store: &DocumentStore, now: Instant) {
+        if self.failed_at.is_some_and(|it| now < it + RETRY_DELAY) {
+            return;
+        }
         let due = store.read_set(|set| {
             let start_ms = set.get_scope().get_start_ms();
             let is_due = |(member, document): &(MemberId, &Arc<Document>)| {
@@ -76,7 +82,9 @@ impl RecordCopies {
                 self.saved.get(member).is_none_or(is_later)
                     && self.written_at.get(member).is_none_or(may_write)
             };
-            let (member, document) = set.iter_records().find(is_due)?;
+            // A record whose write keeps failing must not delay the others.
+            let (member, document) = (set.iter_records().filter(is_due))
+                .min_by_key(|(member, _)| self.written_at.get(member))?;
             Some((member, (start_ms, document.clone())))
         });
         let Some((member, copy)) = due else {
@@ -84,12 +92,14 @@ impl RecordCopies {
         };
         let result = self.write_file(member, &copy);
         if let Err(error) = &result
-            && !self.has_write_failed
+            && self.failed_at.is_none()
         {
             tracing::warn!(directory = ?self.directory, "cannot save a member record: {error:#}");
         }
-        self.has_write_failed = result.is_err();
-        self.saved.insert(member, copy);
+        self.failed_at = result.is_err().then_some(now);
+        if result.is_ok() {
+            self.saved.insert(member, copy);
+        }
         self.written_at.insert(member, now);
     }
 

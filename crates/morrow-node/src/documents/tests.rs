@@ -418,3 +418,17 @@ fn record_of_another_member_is_saved_once_a_minute() {
         assert_eq!(saved.version, expected_version);
     }
 }
+
+#[test]
+fn failed_write_of_a_record_copy_is_repeated() {
+    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
+    let store = DocumentStore::open(directory.path(), fixture.create_set().get_scope().clone());
+    store.add_copy(&fixture.sign_record(1, "a:1")).unwrap();
+    let (path, start) = (directory.path().join("member-records"), Instant::now());
+    let mut copies = RecordCopies::open(directory.path(), MemberId(0));
+    std::fs::write(&path, "").unwrap();
+    copies.save_next_record(&store, start);
+    std::fs::remove_file(&path).unwrap();
+    copies.save_next_record(&store, start + Duration::from_secs(60));
+    assert!(path.join("3").exists());
+}

@@ -408,3 +408,27 @@ fn sealing_error_has_no_digit_of_a_secret_that_crosses_the_length_limit() {
         assert!(!message.contains("77777777"), "{message}");
     }
 }
+
+#[test]
+fn failed_write_of_the_group_keys_is_repeated() {
+    let directory = TestDirectory::create();
+    let (keyring, first) = (
+        directory.load_keyring(),
+        directory.genesis.to_trust_table().unwrap(),
+    );
+    let mut row = first.get_last_row().clone();
+    (row.first_height, row.epoch) = (morrow_types::Height(9), 1);
+    let name = format!("group-keys-{}.json", first.get_network_id());
+    let path = directory.directory.path().join(name);
+    fs::create_dir(&path).unwrap();
+    keyring.store_group_keys(&first.with_later_rows(&[row]).unwrap());
+    keyring.write_group_keys(None);
+    assert_eq!(
+        fs::read_dir(directory.directory.path()).unwrap().count(),
+        2,
+        "a staged file remains"
+    );
+    fs::remove_dir(&path).unwrap();
+    keyring.write_group_keys(None);
+    assert!(path.is_file());
+}
