@@ -7,7 +7,7 @@ use crate::api::Authenticator;
 use crate::descriptors::reserve_validator_descriptors;
 use crate::storage::check_id_space;
 use crate::timeline::check_timeline_file;
-use crate::{Config, RemoteStore, Setup};
+use crate::{Config, OpenArchive, RemoteStore, Setup};
 
 /// Checks what [`Setup::load`] does not: the API clients, the listeners, the timeline file, the limit
 /// on open files, and that every key file loads and can be erased. It binds no port and does not
@@ -25,7 +25,19 @@ pub(crate) fn check_voting_setup(setup: &Setup) -> Result<()> {
     check_listeners(&setup.config)?;
     check_retention_choice(setup)?;
     if let Some(archive) = &setup.config.archive {
-        RemoteStore::new(&archive.url)?;
+        // Only a start may create a missing key.
+        match archive
+            .key_file
+            .as_ref()
+            .map_or(Ok(false), |it| it.try_exists())?
+        {
+            true => drop(OpenArchive::open(
+                archive,
+                &setup.genesis,
+                setup.config.sealing.as_ref(),
+            )?),
+            false => drop(RemoteStore::new(&archive.url)?),
+        }
     }
     if let Some(path) = &setup.config.timeline_file {
         check_timeline_file(path, &setup.config.data_directory)

@@ -7,7 +7,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use morrow_keys::{KeyDirectory, list_card_files, list_share_files};
+use morrow_keys::{list_card_files, list_share_files};
 use morrow_node::{Config, Setup};
 use morrow_types::Configuration;
 use serde::{Deserialize, Serialize};
@@ -29,15 +29,21 @@ static COMMAND_LOCK: Mutex<()> = Mutex::new(());
 struct SecretFiles {
     shares: BTreeSet<PathBuf>,
     cards: BTreeSet<PathBuf>,
+    /// The first start with an archive creates its key, which for a joiner follows its first backup.
+    #[serde(default)]
+    has_archive_key: bool,
 }
 
 impl SecretFiles {
-    fn read_directory(directory: &KeyDirectory) -> Result<Self> {
+    fn read_directory(config: &Config) -> Result<Self> {
+        let directory = &config.to_key_directory();
+        let archive_key = (config.archive.as_ref()).and_then(|it| it.key_file.as_ref());
         let root = directory.get_path()?;
         let shorten_path =
             |path: &Path| anyhow::Ok(std::path::absolute(path)?.strip_prefix(&root)?.to_owned());
         let (shares, cards) = (list_share_files(directory)?, list_card_files(directory)?);
         Ok(Self {
+            has_archive_key: archive_key.map_or(Ok(false), |it| it.try_exists())?,
             shares: shares
                 .iter()
                 .map(|it| shorten_path(it))
@@ -49,9 +55,11 @@ impl SecretFiles {
         })
     }
 
-    /// Returns whether this backup has every share of `present`, and no secret that it has erased.
+    /// Returns whether this backup has every share and the archive key of `present`, and no secret that it has erased.
     fn is_current(&self, present: &Self) -> bool {
-        self.shares == present.shares && self.cards.is_subset(&present.cards)
+        self.shares == present.shares
+            && self.cards.is_subset(&present.cards)
+            && (self.has_archive_key || !present.has_archive_key)
     }
 }
 
@@ -67,7 +75,7 @@ impl BackupMonitor {
     pub fn update_backup(&mut self, setup: &Setup, current: &Configuration) -> Result<()> {
         let _lock = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         let directory = setup.config.to_key_directory();
-        let present = SecretFiles::read_directory(&directory)?;
+        let present = SecretFiles::read_directory(&setup.config)?;
         if (self.checked.as_ref()).is_some_and(|it| it.is_current(&present)) {
             return Ok(());
         }
@@ -79,7 +87,9 @@ impl BackupMonitor {
         let has_later_share = (present.shares.iter()).any(|it| it.components().count() > 1);
         // The backup of a member that has left must lose its shares too.
         let has_left = current.change.has_departed(setup.index) && present.shares.is_empty();
-        if is_recorded.map_or(has_later_share, |is_current| !is_current) {
+        if is_recorded.map_or(has_later_share || present.has_archive_key, |is_current| {
+            !is_current
+        }) {
             if !Config::load(&setup.config_path)?.backup_command.is_empty() {
                 let store = KeyStore::open(&setup.config_path)?;
                 // The command may overwrite the only backup, which then has the only copy of that share.
@@ -108,7 +118,7 @@ fn execute_command(store: &KeyStore) -> Result<()> {
         tracing::warn!("{MISSING_COMMAND}");
         return Ok(());
     };
-    let record = format_json(&SecretFiles::read_directory(&store.key_directory)?)?;
+    let record = format_json(&SecretFiles::read_directory(&store.config)?)?;
     // Its output could hold a key, so none of it is logged.
     let mut child = Command::new(program)
         .args(arguments)

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::support::{TestNetwork, wait_until};
+use crate::support::{TestNetwork, assert_failure, wait_until};
 
 /// Lets validator 3 list its shares in `backup/shares`, which fails until that directory exists.
 fn start_with_backup_command() -> TestNetwork {
@@ -156,4 +156,24 @@ fn change_before_a_scheduled_one_gets_new_cards() {
     destroy_cards(&network);
     network.approve_digest(0..4, &network.publish_change(1, "--refresh"));
     network.wait_for_durable_epoch(1);
+}
+
+#[test]
+fn new_archive_key_is_backed_up_and_checked() {
+    let mut network = start_with_backup_command();
+    network.run_script("mkdir backup");
+    network.approve_digest(0..4, &network.publish_change(0, "--refresh"));
+    network.wait_for_durable_epoch(1);
+    wait_for_backup_of_current_share(&network);
+    network.stop_validator(3, Signal::TERM);
+    network.run_script(r#"rm backup/shares; mkdir -m 700 store; printf '\n[archive]\nurl = "file://%s/store"\n' "$PWD" >> validator-3/config.toml"#);
+    let check_line = "validator --config validator-3/config.toml --check";
+    network.read_output(check_line);
+    network.run_script("test ! -e validator-3/archive.key");
+    network.start_validators(3..4);
+    wait_until("the command has run again", || {
+        network.directory.path().join("backup/shares").exists()
+    });
+    network.run_script("echo 00 >validator-3/archive.key");
+    assert_failure(&network.run_client(check_line), 1, "is not an archive key");
 }
