@@ -30,6 +30,10 @@ pub enum StoreError {
         "the archive and this node have different logs at height {0}; keep the archive as evidence of the fork, and use another URL"
     )]
     Forked(u64),
+    #[error(
+        "the archive has no objects, so its URL may be wrong or its volume unmounted; uploads begin once the network has made a new block"
+    )]
+    EmptyStore,
     #[error("an object awaits the handover of epoch {0}")]
     MissingHandover(u64),
     #[error(transparent)]

@@ -11,7 +11,7 @@ use crate::Archive;
 use crate::archive::subtract_heights;
 use crate::builder::EncodedObject;
 use crate::catalog::{ARCHIVE_SUFFIX, CatalogEntry, INDEX_SUFFIX};
-use crate::error::{Result, ignore_damage};
+use crate::error::{Result, StoreError, ignore_damage};
 use crate::retention::Task;
 use crate::store::write_verified;
 
@@ -23,6 +23,8 @@ pub struct Publisher {
     /// is damage, which the scrub repairs from the intact objects.
     record_lock: Mutex<()>,
     pub(crate) awaited_epochs: Mutex<RangeSet<u64>>,
+    /// The arguments of [`Self::defer_first_object`], for as long as they apply.
+    deferral: Mutex<Option<(BlockReader, u64)>>,
 }
 
 impl Publisher {
@@ -34,7 +36,30 @@ impl Publisher {
             key,
             record_lock: Mutex::default(),
             awaited_epochs: Mutex::default(),
+            deferral: Mutex::default(),
         }
+    }
+
+    /// Keeps an empty store empty until `blocks` has a block with at least `min_timestamp_ms`.
+    ///
+    /// After a disaster, an unmounted volume or a wrong URL can hide later blocks than any disk has.
+    /// A recovery notices that only while the store is empty.
+    pub fn defer_first_object(&self, blocks: BlockReader, min_timestamp_ms: u64) {
+        *self.deferral.lock().unwrap_or_else(PoisonError::into_inner) =
+            Some((blocks, min_timestamp_ms));
+    }
+
+    fn check_deferral(&self) -> Result<()> {
+        let mut deferral = self.deferral.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((blocks, min_timestamp_ms)) = &*deferral
+            && (blocks.read_header(blocks.get_height()).ok().flatten())
+                .is_none_or(|it| it.header.timestamp_ms < *min_timestamp_ms)
+            && !self.archive.has_any_generation()?
+        {
+            return Err(StoreError::EmptyStore);
+        }
+        *deferral = None;
+        Ok(())
     }
 
     /// Publishes `object`, which has blocks of `blocks`. After a failure, the archive counts as no copy
@@ -48,6 +73,7 @@ impl Publisher {
         let (archive, heights) = (&self.archive, &object.entry.heights);
         // This fails before any write if another node has taken the URL.
         archive.read_coverage(heights.start)?;
+        self.check_deferral()?;
         self.check_links(&object.entry)?;
         for (suffix, bytes) in [
             (ARCHIVE_SUFFIX, &object.archive),

@@ -137,6 +137,11 @@ async fn open_resources(
         )?;
         let mut opened = storage::open(disk, &setup, &guard, archive.as_ref())?;
         guard.attach_log(&mut opened.vote_log)?;
+        if let Some(archive) = &archive
+            && opened.reader.lacked_votes_at_start()
+        {
+            archive.defer_first_object(&opened.reader, &setup.network);
+        }
         setup.keyring.sync_files(&setup.config_path, &setup.config);
         // On a full volume, the first attempt fails, and opening the directory frees space.
         record_protocol_version(&setup.config, get_protocol_version());

@@ -29,11 +29,17 @@ impl Observer {
             }
         }
         replica.sink.flush().await;
-        replica.blocks.finish_salvage(&names)?;
-        tracing::warn!(
-            block_count,
-            "salvaged the intact blocks of the damaged segments"
-        );
+        if replica.blocks.finish_salvage(&names, &found)? {
+            tracing::warn!(
+                block_count,
+                "salvaged the intact blocks of the damaged segments"
+            );
+        } else {
+            tracing::error!(
+                block_count,
+                "read errors have left the salvage of the damaged segments incomplete; the next start repeats it"
+            );
+        }
         Ok(())
     }
 

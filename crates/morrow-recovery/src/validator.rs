@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use morrow_crypto::Digest;
-use morrow_storage::{BlockReader, Disk, Opened, Options};
+use morrow_storage::{BlockReader, Disk, Opened, Options, StrictDisk};
 use morrow_types::{
     Checkpoint, Configuration, EpochRecord, Generation, GenerationEnd, GenerationError, Genesis,
     Handover, Height, KeptSegment, LogHeader, LogRecord, LogVerifier, MAX_ID_LEAD_MS, MemberId,
@@ -48,7 +48,8 @@ pub struct ArchivedRange {
     pub first_timestamp_ms: Option<u64>,
 }
 
-/// The open data directory of a validator that is not running.
+/// The open data directory of a validator that is not running. A command passes a [`StrictDisk`], so
+/// that no report or consent omits what a read error has hidden.
 pub struct StoppedValidator<'a> {
     genesis: &'a Genesis,
     verifier: &'a LogVerifier,
@@ -336,6 +337,11 @@ impl<'a> StoppedValidator<'a> {
         if !is_listed && !entry.is_sibling {
             return Ok(());
         }
+        // A read error must not hide the blocks of a sibling.
+        let disk: Arc<dyn Disk> = match entry.is_sibling {
+            true => Arc::new(StrictDisk(disk)),
+            false => Arc::new(disk),
+        };
         match Self::accept_generation(disk, genesis, verifier, member, Consent::default()) {
             Err(RecoveryError::LaterBlocks { voted_height, .. }) if entry.is_sibling => {
                 Err(RecoveryError::SiblingBlocks(voted_height))

@@ -6,7 +6,7 @@ mod chain;
 
 use morrow_crypto::{Bls, Digest, deal_keys};
 use morrow_recovery::{Report, *};
-use morrow_storage::{Disk, MemoryDisk, Opened, Options, open_verified};
+use morrow_storage::{Disk, MemoryDisk, Opened, Options, StrictDisk, open_verified};
 use morrow_types::*;
 use rustix::io::Errno;
 
@@ -16,6 +16,7 @@ const MEMBER: MemberId = MemberId(VALIDATOR.0);
 const KEPT_HEIGHT: u64 = 6;
 const INTERVAL_MS: u64 = 10_000;
 const RECOVERY_MS: u64 = START_MS + 100 * INTERVAL_MS;
+const FIRST_SEGMENT: &str = "data-0000000000.log";
 const PAGE_BYTES: usize = 4096;
 
 fn deal_genesis() -> (Genesis, DevelopmentKeys) {
@@ -269,6 +270,71 @@ fn read_error_during_the_entry_voids_no_kept_block() {
         let opened = start_validator(&disk, &genesis, create_small_options());
         assert_eq!(opened.reader.get_height(), Height(height));
     }
+}
+
+/// Returns a disk with 9 blocks, whose last start could not read block 7 or a later one.
+fn create_disk_with_hidden_blocks() -> MemoryDisk {
+    let (disk, genesis, chain) = (MemoryDisk::new(), deal_genesis().0, create_chain(9));
+    morrow_storage::initialize(disk.clone(), &chain.network, VALIDATOR).unwrap();
+    let mut opened = start_validator(&disk, &genesis, Options::default());
+    write_blocks(&mut opened, &chain, 1..=KEPT_HEIGHT);
+    let offset = read_file(&disk, FIRST_SEGMENT).len() as u64;
+    write_blocks(&mut opened, &chain, KEPT_HEIGHT + 1..=9);
+    disk.fail_reads(FIRST_SEGMENT, offset, Errno::IO, u64::MAX);
+    let reader = start_validator(&disk, &genesis, Options::default()).reader;
+    assert_eq!(reader.get_height(), Height(KEPT_HEIGHT));
+    let verifier = genesis.create_verifier().unwrap();
+    let result = StoppedValidator::open(StrictDisk(disk.clone()), &genesis, &verifier, MEMBER);
+    assert!(result.err().unwrap().to_string().contains("cannot read"));
+    disk.fail_reads(FIRST_SEGMENT, offset, Errno::IO, 0);
+    disk
+}
+
+#[test]
+fn proposal_keeps_the_blocks_that_a_read_error_hid() {
+    let generation = propose_from_disk(&create_disk_with_hidden_blocks(), RECOVERY_MS);
+    assert_eq!(generation.get_kept_height(), Height(9));
+}
+
+#[test]
+fn blocks_that_a_read_error_hid_need_consent_and_are_archived() {
+    let (disk, genesis) = (
+        create_disk_with_hidden_blocks(),
+        create_generation(RECOVERY_MS),
+    );
+    let verifier = genesis.create_verifier().unwrap();
+    let error = StoppedValidator::open(disk.clone(), &genesis, &verifier, MEMBER).err();
+    assert!(error.unwrap().to_string().contains("--abandon-up-to 9"));
+    for _ in 0..2 {
+        let reader = start_validator(&disk, &genesis, Options::default()).reader;
+        assert_eq!(reader.get_height(), Height(KEPT_HEIGHT));
+    }
+    assert!(list_files(&disk, "abandoned-")[0].ends_with("-7-9.archive"));
+}
+
+#[test]
+fn abandoned_blocks_stay_hidden_if_they_become_readable_after_the_entry() {
+    let (disk, genesis) = (
+        create_disk_with_hidden_blocks(),
+        create_generation(RECOVERY_MS),
+    );
+    let (verifier, bytes) = (
+        genesis.create_verifier().unwrap(),
+        read_file(&disk, FIRST_SEGMENT),
+    );
+    // Without a vote log or an abandoned header, the entry voids no frame.
+    disk.remove_file("votes.log").unwrap();
+    disk.remove_file(FIRST_SEGMENT).unwrap();
+    enter_generation(disk.clone(), &genesis, &verifier, VALIDATOR).unwrap();
+    write_file(&disk, FIRST_SEGMENT, &bytes);
+    let opened = open_verified(
+        disk,
+        &genesis.to_network(),
+        VALIDATOR,
+        Options::default(),
+        Some(&verifier),
+    );
+    assert_eq!(opened.unwrap().reader.get_height(), Height(KEPT_HEIGHT));
 }
 
 #[test]

@@ -152,8 +152,10 @@ impl UnopenedDirectory {
     fn replay_blocks(&self, directory: Directory) -> Result<ReplayedBlocks> {
         let store = Store::new(directory, self.network, Options::default());
         let store = Arc::new(store.with_verifier(self.verifier.as_ref())?);
+        let next_segment = replay_segments(&store)?.next_segment;
+        store.restore_hidden_blocks(true)?;
         Ok(ReplayedBlocks {
-            next_segment: replay_segments(&store)?.next_segment,
+            next_segment,
             reader: BlockReader { store },
         })
     }

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::Digest;
@@ -40,6 +41,7 @@ pub(crate) struct Directory {
     /// `None` for a reader that accepts any validator's directory and writes nothing.
     validator: Option<ValidatorIndex>,
     is_writable: bool,
+    read_errors: Arc<ReadErrors>,
 }
 
 impl Directory {
@@ -49,6 +51,7 @@ impl Directory {
         validator: Option<ValidatorIndex>,
     ) -> Self {
         Self {
+            read_errors: ReadErrors::new(&disk),
             disk: Arc::new(disk),
             network,
             validator,
@@ -64,18 +67,32 @@ impl Directory {
         }
     }
 
+    /// Returns the same directory, with its own record for [`Self::has_read_error`].
+    pub fn with_new_error_record(&self) -> Self {
+        Self {
+            read_errors: ReadErrors::new(&self.disk),
+            ..self.clone()
+        }
+    }
+
+    /// Returns whether any read has ended in [`StorageError::Unreadable`].
+    pub fn has_read_error(&self) -> bool {
+        self.read_errors.has_occurred.load(Ordering::Relaxed)
+    }
+
     pub fn is_writable(&self) -> bool {
         self.is_writable
     }
 
     pub fn open_file(&self, name: &str) -> Result<Option<File>> {
-        let handle = retry_read("open", name, 0, || self.disk.open_file(name))?;
-        Ok(handle.map(|handle| File::new(name, handle)))
+        let handle =
+            (self.read_errors).retry_read("open", name, 0, || self.disk.open_file(name))?;
+        Ok(handle.map(|handle| File::new(name, handle, &self.read_errors)))
     }
 
     pub fn create_file(&self, name: &str) -> Result<File> {
         let handle = add_context(self.disk.create_file(name), "create", name)?;
-        Ok(File::new(name, handle))
+        Ok(File::new(name, handle, &self.read_errors))
     }
 
     /// Atomically and durably replaces the file `name`. A hard link keeps the earlier contents.
@@ -173,12 +190,16 @@ impl Directory {
 pub(crate) struct File {
     pub name: Arc<str>,
     handle: Arc<dyn DiskFile>,
+    read_errors: Arc<ReadErrors>,
 }
 
 impl File {
-    fn new(name: &str, handle: Arc<dyn DiskFile>) -> Self {
-        let name = name.into();
-        Self { name, handle }
+    fn new(name: &str, handle: Arc<dyn DiskFile>, read_errors: &Arc<ReadErrors>) -> Self {
+        Self {
+            name: name.into(),
+            handle,
+            read_errors: read_errors.clone(),
+        }
     }
 
     /// Returns a file of the same name whose operations pass through the result of `wrap`.
@@ -186,13 +207,20 @@ impl File {
         &self,
         wrap: impl FnOnce(Arc<dyn DiskFile>) -> T,
     ) -> Self {
-        Self::new(&self.name, Arc::new(wrap(self.handle.clone())))
+        Self::new(
+            &self.name,
+            Arc::new(wrap(self.handle.clone())),
+            &self.read_errors,
+        )
     }
 
     /// Reports a short file as damage.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let read = || self.handle.read_at(offset, buffer);
-        match retry_read("read", &self.name, offset, read) {
+        match self
+            .read_errors
+            .retry_read("read", &self.name, offset, read)
+        {
             Err(StorageError::Io { cause, .. }) if cause.kind() == ErrorKind::UnexpectedEof => {
                 Err(self.to_damage_error(offset))
             }
@@ -205,7 +233,8 @@ impl File {
     }
 
     pub fn get_length(&self) -> Result<u64> {
-        retry_read("measure", &self.name, 0, || self.handle.get_length())
+        self.read_errors
+            .retry_read("measure", &self.name, 0, || self.handle.get_length())
     }
 
     pub fn get_creation_time_ns(&self) -> Result<Option<u128>> {
@@ -240,29 +269,57 @@ impl File {
     }
 }
 
-/// Repeats `read` after one of the [`MEDIUM_ERRORS`].
-fn retry_read<T>(
-    operation: &'static str,
-    name: &str,
-    offset: u64,
-    mut read: impl FnMut() -> io::Result<T>,
-) -> Result<T> {
-    let is_medium_error = |cause: &io::Error| {
-        Errno::from_io_error(cause).is_some_and(|errno| MEDIUM_ERRORS.contains(&errno))
-    };
-    let mut result = read();
-    for _ in 1..MAX_READ_ATTEMPTS {
-        if result.as_ref().is_err_and(is_medium_error) {
-            result = read();
-        }
+/// How a directory and its files treat the [`MEDIUM_ERRORS`].
+struct ReadErrors {
+    /// See [`Disk::is_strict`].
+    is_strict: bool,
+    has_occurred: AtomicBool,
+}
+
+impl ReadErrors {
+    fn new(disk: &impl Disk) -> Arc<Self> {
+        Arc::new(Self {
+            is_strict: disk.is_strict(),
+            has_occurred: AtomicBool::new(false),
+        })
     }
-    match result {
-        Err(cause) if is_medium_error(&cause) => Err(StorageError::Unreadable {
-            file: name.to_owned(),
-            offset,
-            cause,
-        }),
-        result => add_context(result, operation, name),
+
+    /// Repeats `read` after one of the [`MEDIUM_ERRORS`].
+    fn retry_read<T>(
+        &self,
+        operation: &'static str,
+        name: &str,
+        offset: u64,
+        mut read: impl FnMut() -> io::Result<T>,
+    ) -> Result<T> {
+        let is_medium_error = |cause: &io::Error| {
+            Errno::from_io_error(cause).is_some_and(|errno| MEDIUM_ERRORS.contains(&errno))
+        };
+        let mut result = read();
+        for _ in 1..MAX_READ_ATTEMPTS {
+            if result.as_ref().is_err_and(is_medium_error) {
+                result = read();
+            }
+        }
+        match result {
+            Err(cause) if is_medium_error(&cause) => {
+                self.has_occurred.store(true, Ordering::Relaxed);
+                let file = name.to_owned();
+                Err(match self.is_strict {
+                    true => StorageError::ReadFailed {
+                        file,
+                        offset,
+                        cause,
+                    },
+                    false => StorageError::Unreadable {
+                        file,
+                        offset,
+                        cause,
+                    },
+                })
+            }
+            result => add_context(result, operation, name),
+        }
     }
 }
 

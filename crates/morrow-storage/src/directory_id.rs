@@ -15,7 +15,7 @@ use crate::directory::Directory;
 use crate::error::{Result, ignore_damage};
 use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
 use crate::vote_log::{VOTE_LOG_NAME, read_log_serial, read_vote_log};
-use crate::{Disk, VoteLog, VoteSerial};
+use crate::{Disk, StrictDisk, VoteLog, VoteSerial};
 
 const FILE_NAME: &str = "directory-id";
 const FILE_BYTES: usize = 24 + CHECKSUM_BYTES;
@@ -74,13 +74,18 @@ pub struct DirectoryIds {
 }
 
 impl DirectoryIds {
-    /// Reads and writes nothing yet. Other validators may use `key_disk` too.
+    /// Reads and writes nothing yet. Other validators may use `key_disk` too. It is read as strictly
+    /// as `data_disk`.
     pub fn new(
         data_disk: Arc<dyn Disk>,
         key_disk: Arc<dyn Disk>,
         network: &Network,
         validator: ValidatorIndex,
     ) -> Self {
+        let key_disk = match data_disk.is_strict() {
+            true => Arc::new(StrictDisk(key_disk)),
+            false => key_disk,
+        };
         let create_file = |disk, name| IdFile {
             directory: Directory::new(disk, network.id, Some(validator)),
             name,

@@ -34,6 +34,10 @@ pub trait Disk: Send + Sync {
     fn count_free_inodes(&self) -> io::Result<u64> {
         Ok(u64::MAX)
     }
+    /// Returns whether a failed read fails the operation, instead of counting as damage.
+    fn is_strict(&self) -> bool {
+        false
+    }
 }
 
 /// An open file. A change is durable only after [`DiskFile::sync`].
@@ -91,5 +95,9 @@ impl<T: Disk + ?Sized> Disk for Arc<T> {
 
     fn count_free_inodes(&self) -> io::Result<u64> {
         T::count_free_inodes(self)
+    }
+
+    fn is_strict(&self) -> bool {
+        T::is_strict(self)
     }
 }

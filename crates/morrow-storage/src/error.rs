@@ -62,6 +62,15 @@ pub enum StorageError {
         offset: u64,
         cause: io::Error,
     },
+    /// Replaces [`StorageError::Unreadable`] on a [`crate::StrictDisk`].
+    #[error(
+        "cannot read {file} at offset {offset}: {cause}. Its data may be intact, so repeat this command once the volume works. To give up sectors that stay unreadable, replace the file with a copy by `ddrescue`"
+    )]
+    ReadFailed {
+        file: String,
+        offset: u64,
+        cause: io::Error,
+    },
     #[error("a record of {bytes} bytes exceeds the size limit of {file}")]
     TooLarge { file: String, bytes: usize },
     #[error("the log is unusable after a failed write or sync")]

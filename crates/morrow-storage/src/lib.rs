@@ -19,6 +19,7 @@ mod evidence_copies;
 mod file_check;
 mod file_disk;
 mod frame;
+mod hidden_blocks;
 mod index;
 mod inventory;
 mod layout;
@@ -41,6 +42,7 @@ mod salvage;
 mod scrub;
 mod sender_index;
 mod store;
+mod strict_disk;
 mod timestamps;
 mod unread_frames;
 mod vote_log;
@@ -75,5 +77,6 @@ pub use scrub::ScrubCursor;
 pub use sender_index::{
     FetchedRun, Listing, ListingQuery, SenderIndexCopy, SenderIndexer, SenderScrubCursor,
 };
+pub use strict_disk::StrictDisk;
 pub use vote_log::VoteLog;
 pub use vote_serial::VoteSerial;

@@ -122,6 +122,9 @@ fn open_directory(
     }
     let store = Arc::new(Store::new(directory.clone(), *network, options).with_verifier(verifier)?);
     let mut replay = replay_segments(&store)?;
+    // Before its entry into the generation, the directory must show what the operator would give up.
+    let logged_generation = LogRecord::find_generation(&log).map_or(network.id, |it| it.id);
+    store.restore_hidden_blocks(logged_generation != network.generation)?;
     let replayed_height = store.get_catalog().height;
     let checkpoint = restore_checkpoint(&store)?;
     truncate_runs(&store)?;
@@ -269,6 +272,7 @@ pub fn open_verified_reader(
     let store = Store::new(directory, *network, Options::default());
     let store = Arc::new(store.with_verifier(verifier)?);
     replay_segments(&store)?;
+    store.restore_hidden_blocks(false)?;
     Ok(BlockReader { store })
 }
 

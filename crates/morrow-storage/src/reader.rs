@@ -84,6 +84,11 @@ impl BlockReader {
         self.store.get_catalog().was_damaged_at_start
     }
 
+    /// Returns whether [`crate::open`] has found no current vote log, as in a backup or on an empty disk.
+    pub fn lacked_votes_at_start(&self) -> bool {
+        self.store.get_catalog().lacked_votes_at_start
+    }
+
     /// Returns whether the directory may be a faulty copy: [`crate::open`] has found both damage and
     /// no current vote log.
     pub fn is_damaged_copy(&self) -> bool {

@@ -7,7 +7,7 @@ use morrow_types::Height;
 
 use crate::BlockReader;
 use crate::directory::Directory;
-use crate::error::Result;
+use crate::error::{Result, ignore_damage};
 use crate::frame::FrameKind;
 use crate::index::IndexEntry;
 use crate::layout::BlockHead;
@@ -37,24 +37,28 @@ impl BlockReader {
         Ok(names.map(str::to_owned).collect())
     }
 
-    /// Records that the intact blocks of the segments `names` are synced.
-    pub fn finish_salvage(&self, names: &[String]) -> Result<()> {
+    /// Records that the intact blocks of the segments `names` are synced, unless a read of `found` has
+    /// failed. `found` is their [`Self::salvage_segments`]. Returns whether the salvage is complete.
+    pub fn finish_salvage(&self, names: &[String], found: &Self) -> Result<bool> {
+        if found.store.directory.has_read_error() {
+            return Ok(false);
+        }
         let directory = &self.store.directory;
-        (names.iter()).try_for_each(|it| directory.remove_file(&format!("{it}{MARKER_SUFFIX}")))
+        (names.iter()).try_for_each(|it| directory.remove_file(&format!("{it}{MARKER_SUFFIX}")))?;
+        Ok(true)
     }
 
     /// Returns a reader of everything that looks like a block in the segments `names`. A client can
     /// have placed such bytes in a memo, so the caller must verify each block as it would a peer's.
     pub fn salvage_segments(&self, names: &[String]) -> Result<Self> {
         let store = Store::new(
-            self.store.directory.clone(),
+            self.store.directory.with_new_error_record(),
             self.store.network,
             self.store.options,
         );
         for name in names {
-            let Some((file, segment)) = store
-                .directory
-                .open_file(name)?
+            let Some((file, segment)) = ignore_damage(store.directory.open_file(name))?
+                .flatten()
                 .zip(parse_segment_name(name))
             else {
                 continue;

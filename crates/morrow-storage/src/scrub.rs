@@ -9,7 +9,6 @@ use crate::BlockReader;
 use crate::error::{Result, ignore_damage};
 use crate::frame::FrameKind;
 use crate::index::IndexEntry;
-use crate::layout::BlockHead;
 use crate::store::Store;
 
 /// The limit for one gap in one check. Each read of a bad sector can take seconds.
@@ -52,7 +51,7 @@ impl BlockReader {
     pub(crate) fn restore_intact_blocks(&self) -> Result<()> {
         let gaps = self.get_missing();
         if !gaps.is_empty() {
-            self.index_unread_frames()?;
+            (self.store).index_unread_frames(self.get_height().minus(1).0)?;
         }
         gaps.iter()
             .try_for_each(|gap| self.restore_gap(gap.start().0, gap.end().0))
@@ -73,7 +72,7 @@ impl BlockReader {
                 };
                 height = start;
             }
-            let Some((entry, head)) = self.peek_head(height)? else {
+            let Some((entry, head)) = self.store.peek_head(height)? else {
                 (expected_digest, damaged_count) = (None, damaged_count + 1);
                 continue;
             };
@@ -134,15 +133,15 @@ impl BlockReader {
     /// That is the check by which a validator keeps readable blocks when it skips pruned heights.
     fn find_last_ancestor(&self, heights: RangeInclusive<u64>) -> Result<Option<u64>> {
         let read_position = |height| -> Result<Option<_>> {
-            Ok(self.peek_head(height)?.map(|(_, head)| {
+            Ok(self.store.peek_head(height)?.map(|(_, head)| {
                 let clock = ClockState::decode(&self.store.network, &head.lane_indexes);
                 (head.certified.header, clock.recoveries)
             }))
         };
         let (first_height, last_height) = heights.into_inner();
         // Blocks that have replaced the lower ones also show a fork.
-        if let Some((_, parent)) = self.peek_head(first_height - 1)?
-            && let Some((_, child)) = self.peek_head(first_height)?
+        if let Some((_, parent)) = self.store.peek_head(first_height - 1)?
+            && let Some((_, child)) = self.store.peek_head(first_height)?
             && child.certified.header.previous != parent.certified.header.compute_digest()
         {
             return Ok(None);
@@ -170,15 +169,6 @@ impl BlockReader {
             };
         }
         Ok(None)
-    }
-
-    /// Reads the head at `height`, even of a missing block, and marks no damage.
-    fn peek_head(&self, height: u64) -> Result<Option<(IndexEntry, BlockHead)>> {
-        let Some(entry) = self.store.peek_entries(height..=height)?.pop().flatten() else {
-            return Ok(None);
-        };
-        let head = ignore_damage(self.store.read_head(height, entry))?;
-        Ok(head.map(|head| (entry, head)))
     }
 
     /// Verifies about `max_bytes` of stored blocks, and stops early at the end of a pass.
@@ -223,7 +213,7 @@ pub(crate) fn verify_block(
 }
 
 /// Like [`verify_block`], but for any index entry, and marks no damage.
-fn verify_pages(
+pub(crate) fn verify_pages(
     store: &Store,
     (height, entry): (u64, IndexEntry),
     first_page: usize,

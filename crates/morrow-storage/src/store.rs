@@ -191,6 +191,15 @@ impl Store {
         Ok(entries)
     }
 
+    /// Reads the head at `height`, even of a missing block, and marks no damage.
+    pub fn peek_head(&self, height: u64) -> Result<Option<(IndexEntry, BlockHead)>> {
+        let Some(entry) = self.peek_entries(height..=height)?.pop().flatten() else {
+            return Ok(None);
+        };
+        let head = ignore_damage(self.read_head(height, entry))?;
+        Ok(head.map(|head| (entry, head)))
+    }
+
     /// Returns whether the index file has a valid entry for each of `heights`, which are in that one file.
     pub fn has_index_entries(&self, heights: RangeInclusive<u64>) -> Result<bool> {
         let file = self.open_file(FileId::Index(heights.start() / HEIGHTS_PER_INDEX_FILE));

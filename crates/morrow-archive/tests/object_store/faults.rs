@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use morrow_archive::StoreFault;
+use morrow_archive::{StoreError, StoreFault};
 use morrow_types::{Height, LogPosition};
 
 use crate::support::*;
@@ -129,4 +129,28 @@ fn rollback_of_the_whole_store_is_repaired() {
     assert!(node.count_unknown_answers() > 0);
     node.repair_archive(Some(&chain));
     assert_eq!(node.count_unknown_answers(), 0);
+}
+
+#[test]
+fn empty_store_stays_empty_until_the_log_has_a_new_block() {
+    let (chain, mut node) = (create_chain(1, 101), Node::new(Arc::default(), 1));
+    let start_ms = chain.get_block(101).certified.header.timestamp_ms;
+    (node.publisher).defer_first_object(node.storage.reader.clone(), start_ms);
+    node.follow_chain(&create_chain(1, 100), |_| ());
+    node.run_repairer(Some(&chain));
+    assert!(matches!(
+        node.upload_blocks(true),
+        Err(StoreError::EmptyStore)
+    ));
+    assert!(!node.archive.has_any_generation().unwrap());
+    assert_eq!(node.storage.reader.get_first_height(), Height(1));
+
+    node.follow_chain(&chain, |_| ());
+    node.upload_blocks(true).unwrap();
+    assert_eq!(node.storage.reader.get_archived_height(), Height(101));
+
+    (node.publisher).defer_first_object(node.storage.reader.clone(), u64::MAX);
+    node.follow_chain(&create_chain(1, 102), |_| ());
+    node.upload_blocks(true).unwrap();
+    assert_eq!(node.storage.reader.get_archived_height(), Height(102));
 }

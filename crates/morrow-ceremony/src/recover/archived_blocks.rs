@@ -6,7 +6,7 @@ use morrow_recovery::ArchivedRange;
 use morrow_storage::{BlockReader, Opened};
 use morrow_types::{Height, LogPosition, LogVerifier};
 
-pub(super) const ARCHIVE_ADVICE: &str = "cannot read the archive, which may have later blocks than the data directory; repeat this command once it is available, or move away a record that stays unreadable. To give up every block that only it has, remove [archive] from the configuration until the generation is installed";
+pub(super) const ARCHIVE_ADVICE: &str = "cannot read the archive, which may have later blocks than the data directory; repeat this command once it is available, or move away a record that stays unreadable. To give up every block that only it has, run this command with a copy of the configuration, in the same directory, that lacks [archive]. Do not start the validator with that copy, because it would prune blocks that are not uploaded";
 
 /// Stores the archive's latest blocks. Fails if it lists later ones, unless they end at `abandoned_height`.
 pub(super) fn restore_archived_blocks(
@@ -15,9 +15,12 @@ pub(super) fn restore_archived_blocks(
     verifier: &LogVerifier,
     abandoned_height: Option<Height>,
 ) -> Result<()> {
-    // Such a directory has had more blocks, so an empty store is more likely the wrong one.
+    // Such a member may have had more blocks, so an empty store is more likely the wrong one.
+    // `Publisher::defer_first_object` keeps it empty while the validator runs.
     let (reader, has_consent) = (&storage.reader, abandoned_height.is_some());
-    let has_lost_blocks = reader.get_height() == Height(0) || reader.get_first_height() > Height(1);
+    let has_lost_blocks = reader.get_height() == Height(0)
+        || reader.get_first_height() > Height(1)
+        || reader.lacked_votes_at_start();
     ensure!(
         !has_lost_blocks || has_consent || archive.has_any_generation().context(ARCHIVE_ADVICE)?,
         "the archive has no objects; check its URL, and mount its volume. If it really is empty, pass --abandon-archived-up-to 0"

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use morrow_crypto::Digest;
 use morrow_node::{DirectoryGuard, OpenArchive, check_generation_time};
 use morrow_recovery::{ArchivedRange, Consent, StoppedValidator, check_removals, enter_generation};
-use morrow_storage::{AbandonedBlocks, FileDisk, Options};
+use morrow_storage::{AbandonedBlocks, FileDisk, Options, StrictDisk};
 use morrow_types::{
     Configuration, Generation, Height, LogVerifier, MAX_BLOCK_RELIANCE_MS, MemberId, MemberReport,
 };
@@ -49,7 +49,7 @@ pub struct ApprovalOverrides<'a> {
 pub struct RecoveringMember {
     store: KeyStore,
     id: MemberId,
-    disk: Arc<FileDisk>,
+    disk: Arc<StrictDisk<FileDisk>>,
     /// Only a step that succeeds renews the id, so a refusal outdates no unmounted volume.
     guard: DirectoryGuard,
 }
@@ -60,7 +60,7 @@ impl RecoveringMember {
         let store = KeyStore::open(config_path)?;
         let id = (store.keys.get_member())
             .with_context(|| format!("{} names no key file", config_path.display()))?;
-        let disk = Arc::new(FileDisk::open(&store.config.data_directory)?);
+        let disk = Arc::new(StrictDisk(FileDisk::open(&store.config.data_directory)?));
         let network = store.genesis.to_network();
         let guard = DirectoryGuard::check_directory(&store.config, disk.clone(), &network, id)?;
         guard.void_unconfirmed_log()?;

@@ -8,10 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::Sender;
 use morrow_archive::{EncodedObject, StoreError, Uploader};
-use morrow_storage::{ArchiveLink, Disk, FileDisk, Options, SpaceLevel, StorageError, open_reader};
+use morrow_storage::{
+    ArchiveLink, BlockReader, Disk, FileDisk, Options, SpaceLevel, StorageError, open_reader,
+};
 use morrow_types::Network;
 
 use super::{ALL_EPOCHS, OpenArchive, count_heights};
+use crate::clock::read_unix_ms;
 use crate::storage::Reader;
 use crate::threads::{Supervisor, ThreadClass};
 
@@ -49,6 +52,15 @@ impl FailureLog {
 }
 
 impl OpenArchive {
+    /// Must precede the threads of a node that may run on a backup. See
+    /// [`morrow_archive::Publisher::defer_first_object`].
+    pub(crate) fn defer_first_object(&self, blocks: &BlockReader, network: &Network) {
+        if let Some(publisher) = &self.publisher {
+            let min_timestamp_ms = read_unix_ms() + network.parameters.clock_skew_ms;
+            publisher.defer_first_object(blocks.clone(), min_timestamp_ms);
+        }
+    }
+
     /// Without a publisher, the threads only follow and verify the archive.
     pub(crate) fn spawn_uploader(&self, supervisor: &Supervisor, reader: Reader) -> Result<()> {
         let is_encoder_failing = Arc::<AtomicBool>::default();

@@ -15,7 +15,7 @@ use morrow_recovery::{StoppedValidator, enter_generation};
 use morrow_service::health::{CHECK_INTERVAL, SignalLog};
 use morrow_service::logging::report_dropped_lines;
 use morrow_service::sockets::bind_listener;
-use morrow_storage::{BlockReader, FileDisk, Options, StorageError};
+use morrow_storage::{BlockReader, FileDisk, Options, StorageError, StrictDisk};
 use morrow_types::{
     Configuration, Genesis, Height, KeyOrigin, LogVerifier, MemberId, Network, ValidatorIndex, View,
 };
@@ -80,7 +80,7 @@ impl Replica {
         let verifier = genesis.create_verifier()?;
         let accept = |ValidatorIndex(id)| {
             StoppedValidator::accept_genesis_file(
-                disk.clone(),
+                StrictDisk(disk.clone()),
                 genesis,
                 &verifier,
                 MemberId(id),
@@ -158,6 +158,10 @@ impl Replica {
             indexer.index_senders(|_| ())
         })?;
         if let Some(archive) = &archive {
+            // An observer cannot tell that it runs on a backup, and a validator can read its archive.
+            if reader.blocks.get_first_height() > Height(1) {
+                archive.defer_first_object(&reader.blocks, &network);
+            }
             archive.spawn_uploader(&supervisor, reader.clone())?;
         }
         let scrub = move || reader.scrub_blocks(Limits::default().scrub_mib_per_second);

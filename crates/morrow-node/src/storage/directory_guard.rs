@@ -28,7 +28,7 @@ const REMEDY: &str = "provide a writable directory that survives restarts, on an
 pub struct DirectoryGuard(Arc<State>);
 
 struct State {
-    disk: Arc<FileDisk>,
+    disk: Arc<dyn Disk>,
     /// It is opened by its path each time, because a restore may have replaced it.
     id_directory: PathBuf,
     network: Network,
@@ -93,7 +93,7 @@ impl DirectoryGuard {
     /// Voids the vote log on `disk` if the id directory records a later data directory or vote.
     pub fn check_directory(
         config: &Config,
-        disk: Arc<FileDisk>,
+        disk: Arc<dyn Disk>,
         network: &Network,
         member: MemberId,
     ) -> Result<Self> {

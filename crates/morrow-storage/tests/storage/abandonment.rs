@@ -5,7 +5,9 @@ use morrow_types::{CertifiedHeader, Height};
 use rustix::io::Errno;
 
 use crate::chain::*;
-use crate::read_errors::{FIRST_BATCH_OFFSET, start_without_segment, write_block_after_gap};
+use crate::read_errors::{
+    FIRST_BATCH_OFFSET, append_block_after_gap, open_without_segment, start_without_segment,
+};
 
 /// Returns the names of the archives, or `None` if the disk fails.
 fn abandon_blocks_above(disk: &MemoryDisk, kept_height: u64) -> Option<Vec<String>> {
@@ -70,9 +72,12 @@ fn power_cut_at_any_step_leaves_the_abandoned_blocks_in_one_archive() {
 #[test]
 fn manifest_rebuild_restores_no_abandoned_block_that_a_start_could_not_read() {
     let (disk, mut chain) = (start_without_segment().0, Chain::new(create_network()));
-    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    let mut opened = open_without_segment(&disk, Options::default());
     write_records(&mut opened, &chain.add_blocks(3, 2, 10_000));
+    let bytes = read_file(&disk, "data-0000000000.log");
+    disk.remove_file("data-0000000000.log").unwrap();
     assert_eq!(abandon_blocks_above(&disk, 3), Some(Vec::new()));
+    write_file(&disk, "data-0000000000.log", &bytes);
     check_continuation(&disk, Options::default());
 }
 
@@ -110,10 +115,11 @@ fn unread_blocks_return_below_a_gap_unless_they_are_abandoned() {
         if is_abandoned {
             abandon_blocks_above(&disk, 0).unwrap();
         }
+        let opened = open_disk(&disk, Options::default()).unwrap();
         fail_reads(0);
         let mut chain = Chain::new(create_network());
         chain.add_blocks(10, 2, 10_000);
-        let reader = write_block_after_gap(&disk, &mut chain).reader;
+        let reader = append_block_after_gap(opened, &mut chain).reader;
         assert_eq!(
             reader.get_missing(),
             [Height(first_missing_height)..=Height(19)]

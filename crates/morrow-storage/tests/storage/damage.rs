@@ -361,6 +361,7 @@ fn salvage_stays_due_until_a_run_finishes_it() {
         .reader;
     assert!(!names.is_empty());
     assert_eq!(reader.list_unsalvaged_segments().unwrap(), names);
-    reader.finish_salvage(&names).unwrap();
+    let found = reader.salvage_segments(&names).unwrap();
+    assert!(reader.finish_salvage(&names, &found).unwrap());
     assert!(reader.list_unsalvaged_segments().unwrap().is_empty());
 }

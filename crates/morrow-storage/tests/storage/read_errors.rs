@@ -1,6 +1,8 @@
 //! Reads of intact data that fail once, for a while, or always.
 
-use morrow_storage::{Disk, MemoryDisk, Opened, Options, StorageError, open_reader, read_evidence};
+use morrow_storage::{
+    Disk, MemoryDisk, Opened, Options, StorageError, StrictDisk, open_reader, read_evidence,
+};
 use morrow_types::{DataRecord, DurableBlock, Evidence, Height, LogRecord, View, encode};
 use rustix::io::Errno;
 
@@ -130,9 +132,8 @@ fn abandoned_block_does_not_return_below_a_damaged_header() {
     disk.fail_reads("data-0000000000.log", 200, Errno::IO, u64::MAX);
     assert_eq!(scrub_blocks(&opened.reader, usize::MAX), [1]);
     write_records(&mut opened, &[]);
-    disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
-
     let mut opened = open_disk(&disk, Options::default()).unwrap();
+    disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
     assert_eq!(opened.reader.get_height(), Height(0));
     let mut chain = Chain::new(create_network());
     chain.add_blocks(3, 1, 2_000);
@@ -145,22 +146,31 @@ fn abandoned_block_does_not_return_below_a_damaged_header() {
 
 /// Stores 10 blocks, and starts once while their segment is absent. The segment is then back.
 pub fn start_without_segment() -> (MemoryDisk, Chain) {
-    const NAME: &str = "data-0000000000.log";
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, Options::default()).unwrap();
     write_records(&mut opened, &chain.add_blocks(10, 2, 10_000));
     open_disk(&disk, Options::default()).unwrap();
-    let bytes = read_file(&disk, NAME);
-    disk.remove_file(NAME).unwrap();
-    let opened = open_disk(&disk, Options::default()).unwrap();
+    let opened = open_without_segment(&disk, Options::default());
     assert_eq!(opened.reader.get_height(), Height(0));
-    write_file(&disk, NAME, &bytes);
     (disk, chain)
+}
+
+/// Starts while the first segment is absent, so that the start cannot take its blocks back.
+pub fn open_without_segment(disk: &MemoryDisk, options: Options) -> Opened {
+    const NAME: &str = "data-0000000000.log";
+    let bytes = read_file(disk, NAME);
+    disk.remove_file(NAME).unwrap();
+    let opened = open_disk(disk, options).unwrap();
+    write_file(disk, NAME, &bytes);
+    opened
 }
 
 /// Stores only the last of 10 further blocks, and runs the periodic check.
 pub fn write_block_after_gap(disk: &MemoryDisk, chain: &mut Chain) -> Opened {
-    let mut opened = open_disk(disk, Options::default()).unwrap();
+    append_block_after_gap(open_without_segment(disk, Options::default()), chain)
+}
+
+pub fn append_block_after_gap(mut opened: Opened, chain: &mut Chain) -> Opened {
     chain.add_blocks(10, 1, 10_000);
     write_records(&mut opened, &[chain.fetch_block(chain.blocks.len() as u64)]);
     opened.reader.check_files().unwrap();
@@ -176,7 +186,7 @@ fn retention_keeps_the_segment_of_blocks_that_a_start_could_not_read() {
     };
     for is_manifest_lost in [false, true] {
         let (disk, mut chain) = start_without_segment();
-        let mut opened = open_disk(&disk, options).unwrap();
+        let mut opened = open_without_segment(&disk, options);
         write_records(&mut opened, &chain.add_blocks(1, 2, 10_000));
         opened.reader.check_files().unwrap();
         write_records(&mut opened, &[]);
@@ -207,7 +217,8 @@ fn block_that_a_scrub_could_not_read_returns_below_a_gap() {
     let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
     let mut opened = open_disk(&disk, Options::default()).unwrap();
     write_records(&mut opened, &chain.add_blocks(1, 2, 1_000));
-    let reader = write_block_after_gap(&disk, &mut chain).reader;
+    let opened = open_disk(&disk, Options::default()).unwrap();
+    let reader = append_block_after_gap(opened, &mut chain).reader;
     disk.fail_reads("data-0000000000.log", 200, Errno::IO, u64::MAX);
     assert_eq!(scrub_blocks(&reader, usize::MAX), [1]);
     disk.fail_reads("data-0000000000.log", 200, Errno::IO, 0);
@@ -227,9 +238,12 @@ fn only_blocks_that_a_recovery_has_kept_return_below_a_gap() {
 #[test]
 fn blocks_that_do_not_follow_their_predecessor_do_not_return_below_a_gap() {
     let (disk, mut chain) = (start_without_segment().0, Chain::new(create_network()));
-    let mut opened = open_disk(&disk, Options::default()).unwrap();
+    let mut opened = open_without_segment(&disk, Options::default());
     write_records(&mut opened, &chain.add_blocks(3, 1, 10_000));
-    let reader = write_block_after_gap(&disk, &mut chain).reader;
+    // This start can read the dropped blocks, and must leave them out too.
+    let opened = open_disk(&disk, Options::default()).unwrap();
+    assert_eq!(opened.reader.get_height(), Height(3));
+    let reader = append_block_after_gap(opened, &mut chain).reader;
     assert_eq!(reader.get_missing(), [Height(4)..=Height(12)]);
 }
 
@@ -301,4 +315,99 @@ fn unreadable_block_after_the_manifest_returns() {
     let rebuilt = open_disk(&disk, Options::default()).unwrap();
     assert_eq!(rebuilt.restored.missing, []);
     assert_eq!(missing, []);
+}
+
+#[test]
+fn highest_blocks_that_a_start_could_not_read_return_at_the_next() {
+    const NAME: &str = "data-0000000000.log";
+    // The first `indexed_count` blocks are in the manifest, and the others only in the segment.
+    for indexed_count in [0, 2, 5] {
+        let (original, mut chain) = (create_disk(), Chain::new(create_network()));
+        for block_count in [indexed_count, 5 - indexed_count] {
+            let mut opened = open_disk(&original, Options::default()).unwrap();
+            write_records(&mut opened, &chain.add_blocks(block_count, 2, 1_000));
+        }
+        let next_records = chain.add_blocks(1, 2, 1_000);
+        let mut hidden_count = 0;
+        for offset in (FIRST_FRAME_OFFSET..read_file(&original, NAME).len() as u64).step_by(7) {
+            let disk = original.take_snapshot();
+            disk.fail_reads(NAME, offset, Errno::IO, u64::MAX);
+            let height = open_disk(&disk, Options::default())
+                .unwrap()
+                .reader
+                .get_height();
+            hidden_count += usize::from(height < Height(5));
+            disk.fail_reads(NAME, offset, Errno::IO, 0);
+            let reader = open_reader(disk.clone(), &chain.network).unwrap();
+            assert_eq!(reader.get_height(), Height(5), "offset {offset}");
+            let mut opened = open_disk(&disk, Options::default()).unwrap();
+            assert_eq!(opened.reader.get_height(), Height(5), "offset {offset}");
+            write_records(&mut opened, &next_records);
+            opened.reader.check_files().unwrap();
+            write_records(&mut opened, &[]);
+            let reader = open_disk(&disk, Options::default()).unwrap().reader;
+            (chain.blocks.iter()).for_each(|it| check_block(&reader, it).unwrap());
+        }
+        assert!(hidden_count > 0);
+    }
+}
+
+#[test]
+fn strict_start_fails_instead_of_omitting_unreadable_data() {
+    let (original, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&original, Options::default()).unwrap();
+    write_records(&mut opened, &chain.add_blocks(2, 2, 1_000));
+    for name in ["data-0000000000.log", "manifest", "votes.log"] {
+        let disk = original.take_snapshot();
+        let open = || {
+            morrow_storage::open(
+                StrictDisk(disk.clone()),
+                &chain.network,
+                VALIDATOR,
+                Options::default(),
+            )
+        };
+        let offset = if name.starts_with("data") {
+            FIRST_BATCH_OFFSET
+        } else {
+            FIRST_FRAME_OFFSET
+        };
+        disk.fail_reads(name, offset, Errno::IO, u64::MAX);
+        assert!(matches!(open(), Err(StorageError::ReadFailed { file, .. }) if file == name));
+        disk.fail_reads(name, offset, Errno::IO, 0);
+        let reopened = open().unwrap();
+        assert_eq!(reopened.reader.get_height(), Height(2));
+        assert_eq!(reopened.restored.log, opened.restored.log);
+        assert_eq!(reopened.report, Default::default());
+    }
+}
+
+#[test]
+fn salvage_stays_due_after_a_read_error() {
+    let options = Options {
+        has_salvage: true,
+        ..Options::default()
+    };
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    write_records(
+        &mut open_disk(&disk, options).unwrap(),
+        &chain.add_blocks(3, 2, 1_000),
+    );
+    for (failure_count, is_complete) in [(u64::MAX, false), (0, true)] {
+        disk.fail_reads(
+            "data-0000000000.log",
+            FIRST_BATCH_OFFSET,
+            Errno::IO,
+            failure_count,
+        );
+        let reader = open_disk(&disk, options).unwrap().reader;
+        let names = reader.list_unsalvaged_segments().unwrap();
+        assert_eq!(names, ["data-0000000000.log"]);
+        let found = reader.salvage_segments(&names).unwrap();
+        assert_eq!(reader.finish_salvage(&names, &found).unwrap(), is_complete);
+        assert_eq!(
+            reader.list_unsalvaged_segments().unwrap().is_empty(),
+            is_complete
+        );
+    }
 }

@@ -9,7 +9,7 @@ use morrow_client::{ChainError, VerifiedBlock};
 use morrow_core::MAX_SYNC_WAIT;
 use morrow_crypto::{Digest, PublicKey};
 use morrow_keys::create_file_atomically;
-use morrow_storage::{FileDisk, export_archive, open_verified_reader};
+use morrow_storage::{FileDisk, StrictDisk, export_archive, open_verified_reader};
 use morrow_types::{Height, LogVerifier, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;
 
@@ -179,11 +179,12 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
     let reader = wait_for_height(
         arguments.to_height.or(arguments.from_height),
         || {
-            Ok(open_verified_reader(
-                FileDisk::open_read_only(&arguments.data_directory)?,
-                &network,
-                Some(&verifier),
-            )?)
+            let disk = FileDisk::open_read_only(&arguments.data_directory)?;
+            // A read error could lower the default of `to_height`.
+            Ok(match arguments.to_height {
+                None => open_verified_reader(StrictDisk(disk), &network, Some(&verifier)),
+                Some(_) => open_verified_reader(disk, &network, Some(&verifier)),
+            }?)
         },
         |reader| reader.get_height().0,
     )?;

@@ -442,3 +442,44 @@ fn prepare_does_not_take_an_empty_mount_point_for_the_archive() {
         "has uploaded to it",
     );
 }
+
+#[test]
+fn run_on_a_backup_does_not_fill_an_empty_store_before_prepare() {
+    let mut network = TestNetwork::start(&["--transfer-lifetime-ms", "10000"]);
+    wait_until("a whole object is stored", || {
+        network.get_metric(0, "morrow_durable_height") > 110.0
+    });
+    network.back_up_founders();
+    network.stop_founders(Signal::TERM);
+    network.restore_data("0-3");
+    network.run_script(r#"mkdir -m 700 store; printf '\n[archive]\nurl = "file://%s/store"\n' "$PWD" >> validator-0/config.toml"#);
+    network.spawn_validators(0..4);
+    network.wait_for_log(0, "uploads begin once the network has made a new block");
+    network.stop_founders(Signal::TERM);
+    network.assert_step_failure("prepare", 0, "the archive has no objects");
+    network.run_script("sed '/^.archive.$/,$d' validator-0/config.toml >validator-0/copy.toml");
+    network.read_output("recover prepare --config validator-0/copy.toml --channel channel");
+}
+
+#[test]
+fn step_fails_on_a_read_error_and_keeps_the_vote_log() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_founders(Signal::TERM);
+    let votes = network.read_file("validator-0/data/votes.log");
+    for pattern in [
+        "data/directory-id",
+        "directory-id-*",
+        "data/data-0000000000.log",
+    ] {
+        // A read at the start of that file gives EIO.
+        network.run_script(&format!(
+            "path=$(echo validator-0/{pattern}); mv $path intact; ln -s /proc/self/mem $path"
+        ));
+        network.assert_step_failure("prepare", 0, "repeat this command once the volume works");
+        network.run_script(&format!(
+            "mv intact validator-0/{pattern}; test ! -e validator-0/data/votes.lost"
+        ));
+        assert!(network.read_file("validator-0/data/votes.log") == votes);
+    }
+    network.run_steps("prepare", 0..1);
+}
