@@ -9,3 +9,5 @@ A model that tested release 0.5.1 found these by reading the code.
 | A joiner's automatic backup precedes its `archive.key` | Real for every new archive, and fixed. A new key makes `backup_command` run. | The same |
 | A failed write of `member-records/` waits for the next record | Real and fixed. It is repeated, within a minute. | `failed_write_of_a_record_copy_is_repeated` |
 | A failed write of `group-keys-*` waits for the next key or start | Real and fixed. It is repeated every 2 s. | `failed_write_of_the_group_keys_is_repeated` |
+| `archive export` omits the last blocks after a read error | Real by the code, and fixed with [the other read errors](bugs/read-error-hides-last-blocks.md). | `highest_blocks_that_a_start_could_not_read_return_at_the_next` covers its reader |
+| The manual's `tar` of the keys fails while `vote-serial` changes | Not reproduced: 0 of 1,296 runs failed beside an idle validator. It was not run under load. A failure would be reported, and keeps the previous backup. | None |

@@ -63,6 +63,7 @@ impl Observer {
         tokio::select! {
             result = self.follow_log() => result,
             result = self.repair_gaps() => result,
+            result = self.repeat_salvage() => result,
             () = self.repair_handovers() => Ok(()),
             never = self.track_source_height() => match never {},
             () = self.monitor_sources() => Ok(()),

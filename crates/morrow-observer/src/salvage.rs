@@ -1,5 +1,7 @@
 //! Obtains the blocks that the replica lacks from its own damaged segments, which may hold the last copy.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use morrow_client::{ChainVerifier, VerifiedBlock};
 use morrow_storage::BlockReader;
@@ -7,7 +9,22 @@ use morrow_types::Height;
 
 use crate::Observer;
 
+/// Doubles after each attempt, because a read of a bad sector can stop the observer for seconds.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3_600);
+
 impl Observer {
+    /// Repeats [`Self::salvage_blocks`] while read errors leave it incomplete. Returns only an error.
+    pub(crate) async fn repeat_salvage(&self) -> Result<()> {
+        let mut delay = FIRST_RETRY_DELAY;
+        while !self.replica.blocks.list_unsalvaged_segments()?.is_empty() {
+            tokio::time::sleep(delay).await;
+            self.salvage_blocks().await?;
+            delay = MAX_RETRY_DELAY.min(2 * delay);
+        }
+        std::future::pending().await
+    }
+
     /// Stores again each block of a damaged segment that is missing and still verifies.
     pub async fn salvage_blocks(&self) -> Result<()> {
         let replica = &self.replica;
@@ -37,7 +54,7 @@ impl Observer {
         } else {
             tracing::error!(
                 block_count,
-                "read errors have left the salvage of the damaged segments incomplete; the next start repeats it"
+                "read errors have left the salvage of the damaged segments incomplete; it will be repeated"
             );
         }
         Ok(())

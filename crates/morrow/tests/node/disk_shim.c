@@ -7,6 +7,7 @@
 // and blocks while the trigger file exists.
 // SYNC_DELAY_LINK: while this symbolic link exists, its target is each sync's delay in milliseconds.
 // READ_ERROR_PATH: while this file exists, half of the reads of a matching path fail with EIO.
+// READ_OUTAGE_PATH: the same for every read.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -77,7 +78,8 @@ int ftruncate64(int descriptor, off64_t length) {
 
 ssize_t pread64(int descriptor, void *bytes, size_t byte_count, off64_t offset) {
     block_call("read", descriptor);
-    if (is_triggered("READ_ERROR_PATH", descriptor) && random() % 2) {
+    if (is_triggered("READ_OUTAGE_PATH", descriptor) ||
+        (is_triggered("READ_ERROR_PATH", descriptor) && random() % 2)) {
         errno = EIO;
         return -1;
     }

@@ -69,6 +69,13 @@ impl DiskShim {
         command
     }
 
+    /// While the trigger exists, each read of a path that contains `pattern` fails with `EIO`.
+    pub fn inject_read_errors(&self, mut command: Command, pattern: &str) -> Command {
+        self.attach_trigger(&mut command, pattern)
+            .env("READ_OUTAGE_PATH", self.get_trigger_path());
+        command
+    }
+
     /// Runs `command` to a successful end, and returns its calls as `NAME INODE BYTES`, in order.
     pub fn record_calls(&self, mut command: Command) -> Vec<String> {
         let log = self.directory.path().join("calls");

@@ -238,6 +238,27 @@ async fn zeroed_first_sector_destroys_no_other_block_of_an_observer_or_a_validat
 }
 
 #[test]
+fn running_observer_gets_its_last_blocks_back_after_read_errors() {
+    let (mut network, shim) = (TestNetwork::start(&[]), DiskShim::compile());
+    network.start_observer("");
+    network.wait_until_observer_is_whole(5);
+    network.stop_founders(Signal::TERM);
+    network.stop_validator(OBSERVER, Signal::TERM);
+    shim.create_trigger();
+    let line = format!(
+        "{OBSERVE} observer --listen {}",
+        network.get_address(OBSERVER, 1)
+    );
+    let command = shim.inject_read_errors(network.create_client_command(&line), "/data-0");
+    network.spawn(OBSERVER, command);
+    network.wait_for_log(OBSERVER, "salvage of the damaged segments incomplete");
+    shim.remove_trigger();
+    network.wait_for_log(OBSERVER, "salvaged the intact blocks");
+    let status = network.run_json(&format!("status {}", network.get_node_flag(OBSERVER)));
+    assert!(status[0]["durable_height"].as_u64() >= Some(5));
+}
+
+#[test]
 fn archive_across_a_change_of_epoch_is_imported_without_a_source() {
     let mut network = TestNetwork::start(&[]);
     network.read_output("reconfigure rehearse --directory .");
