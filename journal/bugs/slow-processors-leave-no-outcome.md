@@ -30,6 +30,36 @@ A fixed limit on the wait of every unsent transfer would shed the backlog of a b
 
 `raised_delay_estimate_does_not_delay_the_shedding` in `crates/morrow-client/tests/client/spreading.rs` and in `python/tests/test_overload.py`.
 
+## A second cause: banks that share a client
+
+The finder's script still failed with that fix. Runs on a busy machine misled: the generator lacked CPU time, or validators with a scheduling group each lost their threads' priorities.
+On idle cores, the validators acknowledged only about 1,000 transfers a second, and the slowest ones were first sent after up to 27 s. So they waited in the client.
+
+A client has one submitter for each bank, and they share the streams' credit. The bank with the lowest index was always served first, and took it. The others sent little, and most blocks held none of their transfers.
+Only the receipt of a new block ends a period of growth, so they took the overload for a stall, and kept their backlogs. A gateway has one bank, and was not affected.
+
+The banks now take turns at the credit, and a verified block counts as progress for all of them. The Python client has no shared credit.
+
+The script's workload, with six networks side by side on an otherwise idle machine of 32 cores. All rows but the first have the [early sign of a queue](slow-links-delay-receipts.md).
+
+| Change | Runs | With unfinished transfers | p99, s | Acknowledged, thousands |
+|---|---|---|---|---|
+| Before | 16 | 12, up to 76,106 | 16 to 30 | 21 to 35 |
+| Only that sign | 18 | 13, up to 67,502 | 15 to 30 | 24 to 31 |
+| Turns alone | 3 | 1, with 208 | 16 to 22 | 25 to 31 |
+| Shared blocks alone | 3 | 0 | 13 to 16 | 24 to 28 |
+| **Both** | 3 | 0 | 14 to 15 | 23 to 27 |
+| Both, and an overloaded, blocked validator lets no measured round trip grow its windows | 3 | 0 | 12 to 15 | 22 to 27 |
+| Both, and it ignores the round trip altogether | 3 | 0 | 9.3 to 10.6 | 19 to 23 |
+
+The tests are `no_bank_takes_all_of_the_shared_credit` and `bank_without_receipts_sheds_while_another_sees_blocks` in `morrow-client`.
+
 ## What remains open
 
-The finder's script still fails with the fix. In one run on four cores of a busy machine, 271,139 transfers were acknowledged and 274,861 had an unknown outcome. The p99 was 10.9 s, and the maximum 13.5 s. It has not run on an idle machine, and no test of the project reproduces the failure.
+Every transfer has an outcome, but the script also requires a p99 under 10 s, and still fails. The quorum round trip includes the time of jobs, so the overload raises it to about 1 s.
+The flow controller takes that for a long path, and makes windows and queues about four times as long.
+
+The last row removes that. It was not kept: it still missed 10 s in one run of three, acknowledged an eighth less, and would narrow the windows of a busy machine on a path that really is long.
+A fix needs the path's delay apart from the processing delay, and peers claim their syncs and jobs as one number.
+
+`known_issue_slow_processors_do_not_lengthen_the_submission_queue` is expected to fail.

@@ -19,6 +19,21 @@ pub struct ContestedReceipt {
 }
 
 impl<C> Submitter<C> {
+    /// Returns the highest block of any verified receipt.
+    #[cfg(feature = "transport")]
+    pub(crate) fn get_known_height(&self) -> Height {
+        self.known_height
+    }
+
+    /// Records that a verified receipt has shown the block at `height`.
+    pub(crate) fn record_block(&mut self, now: Duration, height: Height) {
+        if height > self.known_height {
+            self.known_height = height;
+            self.update_backlog(now);
+            self.record_progress(now);
+        }
+    }
+
     /// Records a verified receipt at `height` for the pending transfer `tag`.
     pub(super) fn attribute_receipt(
         &mut self,
@@ -27,11 +42,7 @@ impl<C> Submitter<C> {
         tag: u64,
         height: Height,
     ) {
-        if height > self.known_height {
-            self.known_height = height;
-            self.update_backlog(now);
-            self.record_progress(now);
-        }
+        self.record_block(now, height);
         if height == self.known_height {
             // Whichever copy was ordered, it was sent no earlier than that.
             (self.late_frontier).record_delivery(now, self.pending[&tag].submitted_at);
