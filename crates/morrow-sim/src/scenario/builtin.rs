@@ -9,7 +9,6 @@ use super::validate::check_name;
 use super::{FaultKind, Scenario, ScenarioError, attacks, operations};
 use crate::adversary::list_behaviors;
 use crate::random::draw_subset;
-use crate::time::SECOND;
 
 /// An entry of `sim list`.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -24,8 +23,6 @@ pub struct BuiltinScenario {
 /// fetched in several chunks.
 const BURST_UPLOAD_BYTES: usize = 36 << 20;
 const BURST_PERIOD_SECONDS: u64 = 12;
-/// What all disks of a `chaos` run would receive at its full data budget.
-const MAX_STORED_BYTES: u64 = 14_000_000_000;
 
 type Generator = fn(&mut ScheduleBuilder);
 
@@ -240,10 +237,7 @@ fn generate_chaos(builder: &mut ScheduleBuilder) {
 /// Every validator that a fault restarts keeps its disk in memory, and hostile lanes can fill it at
 /// the rate of the data budget. A large or long run therefore gets a lower budget to saturate.
 fn limit_stored_bytes(scenario: &mut Scenario) {
-    let seconds = (scenario.get_stabilization_time() / SECOND)
-        .max(scenario.views)
-        .max(1);
-    let budget = MAX_STORED_BYTES / scenario.validators as u64 / seconds;
+    let budget = scenario.get_max_unshared_budget();
     if scenario.has_bulk_data() && budget < DEFAULT_DATA_BUDGET {
         (scenario.protocol.data_budget).get_or_insert(budget.max(*DATA_BUDGETS.start()));
     }
