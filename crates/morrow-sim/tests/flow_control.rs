@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{run_without_violation, sweep_without_violation};
+use common::{generate, load_scenario, run_without_violation, sweep_without_violation};
 use morrow_sim::{Report, Scenario};
 
 fn run_scenario(text: &str) -> Report {
@@ -43,8 +43,66 @@ fn credit_slows_the_lanes_to_the_links_that_every_block_needs() {
 }
 
 #[test]
-fn overload_of_slow_links_keeps_the_p99_under_nine_seconds() {
+fn overload_of_slow_links_delays_no_receipt_by_ten_seconds() {
     let report = run_scenario(include_str!("../scenarios/slow-validators.toml"));
     let latency = report.latency_ms.get_percentiles();
-    assert!(latency.p99 < 9_000.0, "{latency:?}");
+    assert!(
+        latency.p99 < 9_000.0 && latency.max < 10_000.0,
+        "{latency:?}"
+    );
+}
+
+/// The slowest link carries the live traffic, but not that and the downloads of the same blocks.
+#[test]
+fn downloads_do_not_make_a_full_link_fall_behind() {
+    let report = run_scenario(include_str!("../scenarios/saturated-lanes.toml"));
+    let lag_ms = report.service.max_durable_lag_ms;
+    assert!(lag_ms < 5_000.0, "lag_ms={lag_ms}");
+}
+
+/// These costs were the defaults when the scenarios were found. No preemption excuses a failed check.
+#[test]
+fn overloads_floods_and_sweep_seeds_break_no_promise_with_a_slower_network_thread() {
+    let names = [
+        "budget-overload",
+        "flooded-catch-up",
+        "large-memos",
+        "saturated-lanes",
+        "saturated-link",
+        "slow-validators",
+        "expired-ancestor-1377",
+        "expired-ancestor-5709",
+        "expired-backlog-1791",
+        "expired-backlog-4860",
+        "expired-backlog-5977",
+        "lost-download-1585",
+        "restarted-receiver-2322",
+        "restarted-receiver-332",
+        "short-run-105",
+        "short-run-4197",
+        "short-run-5056",
+    ];
+    let floods = [
+        "saturate-lanes",
+        "saturate-pulsed",
+        "saturate-withhold",
+        "flood-batches",
+        "repeat-shards",
+    ];
+    let scenarios = Vec::from_iter(
+        names
+            .map(load_scenario)
+            .into_iter()
+            .chain(floods.map(|name| generate(name, 0, 7, 30))),
+    );
+    sweep_without_violation(scenarios.len() as u64, |index| {
+        let mut scenario = scenarios[index as usize].clone();
+        let machine = &mut scenario.machine;
+        (
+            machine.packet_cost_ns,
+            machine.kibibyte_cost_ns,
+            machine.preemption_percent,
+        ) = (35_000, 2_800, 0);
+        scenario
+    });
 }

@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::LazyLock;
 
-use common::assert_only_check_fails;
+use common::{assert_only_check_fails, load_scenario};
 use morrow_sim::{Check, Report, Scenario, run};
 
 fn run_scenario(text: &str) -> Report {
@@ -35,14 +35,21 @@ fn known_issue_slowest_processor_is_still_behind_after_an_overload() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_link_below_the_live_traffic_falls_behind_again() {
-    let mut scenario =
-        Scenario::from_toml(include_str!("../scenarios/saturated-lanes.toml")).unwrap();
-    scenario.network.ingress_mbit_s = Some(45);
-    let report = run(&scenario).unwrap();
-    assert_only_check_fails(&report, Check::NotCaughtUp);
-    // The run ends at the first moment without a lag, so the violations alone depend on chance.
+    let mut scenario = load_scenario("saturated-lanes");
+    let measure_lag_ms = |seed| {
+        scenario.seed = seed;
+        let report = run(&scenario).unwrap();
+        assert_only_check_fails(&report, Check::NotCaughtUp);
+        report.service.max_durable_lag_ms
+    };
+    // These seeds draw the slowest links.
+    let lags_ms = [5, 6, 9].map(measure_lag_ms);
     assert!(
-        report.violations.is_empty() && report.service.max_durable_lag_ms < 5_000.0,
+        lags_ms.iter().all(|lag_ms| *lag_ms < 15_000.0),
+        "{lags_ms:?}"
+    );
+    assert!(
+        lags_ms.iter().all(|lag_ms| *lag_ms < 5_000.0),
         "known issue"
     );
 }
@@ -56,18 +63,6 @@ fn known_issue_overload_of_slow_links_keeps_the_p99_under_three_seconds() {
         report.latency_ms.get_percentiles().p99 < 3_000.0,
         "known issue"
     );
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_overload_of_slow_links_delays_no_receipt_by_ten_seconds() {
-    let report = run_scenario(include_str!("../scenarios/slow-validators.toml"));
-    let latency = report.latency_ms.get_percentiles();
-    assert!(
-        report.violations.is_empty() && latency.max < 13_000.0,
-        "{latency:?}"
-    );
-    assert!(latency.max < 10_000.0, "known issue");
 }
 
 /// A leader uploads n tips to n peers. These links give 64 validators the delay of 600 at 1 Gbit/s.

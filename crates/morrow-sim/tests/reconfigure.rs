@@ -2,7 +2,9 @@
 
 mod common;
 
-use common::{generate, has_failed_check, run_without_violation, sweep_without_violation};
+use common::{
+    generate, has_failed_check, load_scenario, run_without_violation, sweep_without_violation,
+};
 use morrow_sim::{Crypto, Scenario, ScheduledChange, Weakening, run};
 
 #[test]
@@ -23,11 +25,6 @@ fn fresh_bls_keys_continue_the_log() {
         ..scenario.unwrap()
     });
     assert_eq!(report.counters.handovers, 1);
-}
-
-fn load_scenario(name: &str) -> Scenario {
-    let path = format!("{}/scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    Scenario::from_toml(&std::fs::read_to_string(path).unwrap()).unwrap()
 }
 
 #[test]
@@ -57,19 +54,16 @@ fn removing_any_boundary_rule_is_caught() {
         ("missed-key-change", UncheckedLinks, "missing-key-link"),
         ("late-handover", BlamedUnknownKeys, "honest-blamed"),
     ] {
-        // A wrong seed can elect the right leader by chance.
-        let is_caught = |offset| {
-            let mut scenario = load_scenario(name);
-            scenario.seed += offset;
-            assert_eq!(
-                run_without_violation(&scenario).counters.handovers,
-                scenario.changes.len() as u64
-            );
-            scenario.weaken = Some(weakening);
-            has_failed_check(&run(&scenario).unwrap(), check)
-        };
-        let seed_count = if weakening == GenesisSeed { 8 } else { 1 };
-        assert!((0..seed_count).any(is_caught), "{weakening}");
+        let mut scenario = load_scenario(name);
+        assert_eq!(
+            run_without_violation(&scenario).counters.handovers,
+            scenario.changes.len() as u64
+        );
+        scenario.weaken = Some(weakening);
+        assert!(
+            has_failed_check(&run(&scenario).unwrap(), check),
+            "{weakening}"
+        );
     }
 }
 

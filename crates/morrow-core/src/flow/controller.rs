@@ -4,7 +4,8 @@
 //!
 //! - Reports are credit for one lane. Its *window* holds the batches that are not proposable, and a
 //!   lane may have as much in it as it has recently delivered, plus a *headroom* for growth. The
-//!   headroom is withdrawn while its batches wait in a queue.
+//!   headroom follows the measured speed once the first reports are late, and is withdrawn while
+//!   its batches wait in a long queue.
 //! - A batch needs only its fastest receivers, but a durable block needs a quorum that has sequenced
 //!   it. `network_credit` slows all lanes to the rate of that quorum.
 
@@ -18,7 +19,9 @@ use super::network_credit::NetworkCredit;
 use super::signals::LoadSignals;
 use crate::io::Context;
 use crate::pacemaker::delays::DELAY_BOUND;
-use crate::pacemaker::flow::{CONGESTION_MEMORY, WINDOW_PERIOD, get_flow_delay};
+use crate::pacemaker::flow::{
+    CONGESTION_MEMORY, MAX_REPORT_DELAY, SLOT_GAP, WINDOW_PERIOD, get_flow_delay, get_slot_gap,
+};
 
 /// The limit on the initial headroom of all lanes together. The clients of an overload fill it before any
 /// owner has a late batch.
@@ -62,6 +65,10 @@ pub(crate) struct FlowController {
     /// The longest such time since the previous update.
     max_delivery_delay: Duration,
     congested_until: Duration,
+    /// The wait for f + 1 reports at the previous update.
+    report_delay: Duration,
+    /// The latest such wait that showed a queue, and until when it counts.
+    late_report: (Duration, Duration),
 }
 
 impl FlowController {
@@ -83,6 +90,8 @@ impl FlowController {
             delivery_delay: Duration::ZERO,
             max_delivery_delay: Duration::ZERO,
             congested_until: Duration::ZERO,
+            report_delay: Duration::ZERO,
+            late_report: Default::default(),
         }
     }
 
@@ -95,6 +104,23 @@ impl FlowController {
     /// Takes the cost per second that a validator with a backlog can sequence.
     pub fn receive_credit(&mut self, io: &Context, from: ValidatorIndex, rate: u32) {
         self.network_credit.record_grant(io, from, rate);
+    }
+
+    /// Returns whether most honest validators have recently received an own batch late. That shows a
+    /// queue much earlier than the time until it is proposable, which faulty validators can raise.
+    fn detect_late_reports(&mut self, io: &Context, signals: &LoadSignals) -> bool {
+        // On a long path, TCP needs several round trips to open its window.
+        let max_delay = get_flow_delay(io, MAX_REPORT_DELAY)
+            + get_slot_gap(io, SLOT_GAP)
+            + signals.round_trip_excess * 4;
+        // One sample is not enough: after a pause of this process, the reports are merely unread.
+        let delay = (signals.unreported_age).saturating_sub(signals.data_sync_delay * 2);
+        if std::mem::replace(&mut self.report_delay, delay).min(delay) > max_delay {
+            self.late_report = (delay, io.now + get_flow_delay(io, CONGESTION_MEMORY));
+        }
+        // A path that has just become longer is measured only after its first late batch.
+        let (late_delay, expires_at) = self.late_report;
+        io.now < expires_at && late_delay > max_delay
     }
 
     /// Broadcasts this validator's credit if it has a backlog, and returns the new allowance.
@@ -115,19 +141,26 @@ impl FlowController {
             self.congested_until = io.now + get_flow_delay(io, CONGESTION_MEMORY);
         }
         let is_congested = io.now < self.congested_until;
+        let has_late_reports = self.detect_late_reports(io, signals);
         let latest_delay = self.delivery_delay.max(signals.undelivered_age);
         let headroom = if is_congested {
             self.min_headroom
         } else {
             // What the network would have carried until the latest batch was late, at its speed.
             let spare_time = max_delay.saturating_sub(latest_delay);
-            scale_cost(self.delivery_cost, spare_time, latest_delay).max(self.initial_headroom)
+            let min_headroom = if has_late_reports {
+                self.min_headroom
+            } else {
+                self.initial_headroom
+            };
+            scale_cost(self.delivery_cost, spare_time, latest_delay).max(min_headroom)
         };
         Allowance {
             network_rate: self.network_credit.update_rate(io, signals),
             window_period,
             headroom: headroom.min(self.max_headroom),
-            congested_delay: is_congested.then(|| latest_delay.max(io.get_delay(DELAY_BOUND))),
+            congested_delay: (is_congested || has_late_reports)
+                .then(|| latest_delay.max(io.get_delay(DELAY_BOUND))),
         }
     }
 }
@@ -223,6 +256,33 @@ mod tests {
         fixture.run_for(600, 2000, &[5_000_000]);
         assert!((4_500_000..5_000_000).contains(&fixture.run_for(1000, 0, &[])));
         assert_eq!(fixture.run_for(7000, 0, &[]), DATA_BUDGET);
+    }
+
+    #[test]
+    fn lasting_wait_for_the_first_reports_ends_the_initial_headroom() {
+        // Each sample has `unreported_age` and `round_trip_excess` in milliseconds.
+        for (samples, expected) in [
+            (&[(400, 0), (450, 0), (0, 0)][..], true),
+            (&[(250, 0), (300, 0), (0, 0)], false),
+            (&[(0, 0), (1000, 0), (0, 0)], false),
+            (&[(400, 0), (450, 0), (0, 500)], false),
+        ] {
+            let Fixture {
+                mut io,
+                mut controller,
+            } = Fixture::new();
+            let allowances = samples.iter().map(|(age_ms, excess_ms)| {
+                io.now += Duration::from_millis(50);
+                let signals = LoadSignals {
+                    unreported_age: Duration::from_millis(*age_ms),
+                    round_trip_excess: Duration::from_millis(*excess_ms),
+                    ..LoadSignals::default()
+                };
+                controller.update_allowance(&mut io, &signals)
+            });
+            let headroom = Vec::from_iter(allowances)[2].headroom;
+            assert_eq!(headroom < MIN_LANE_HEADROOM, expected, "{samples:?}");
+        }
     }
 
     #[test]

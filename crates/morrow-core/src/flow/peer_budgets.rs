@@ -25,6 +25,9 @@ const MESSAGE_BURST: Duration = Duration::from_secs(3);
 pub(crate) const MAX_QUEUED_ANSWERS: usize = 64;
 /// The disk time for reading an empty block, in bytes.
 const MIN_CHUNK_COST: usize = 8 << 10;
+/// A request for a chunk is held for this multiple of `max_backlog`. Its sender has a full link, so it
+/// takes seconds to acknowledge the probe, and longer still to ask another peer.
+const HELD_REQUEST_FACTOR: u32 = 8;
 
 #[derive(Clone, Copy, Default)]
 struct AnswerState {
@@ -152,7 +155,7 @@ impl PeerBudgets {
         if (self.peers[to.as_usize()].probed_at).is_some_and(|time| now > time + self.max_backlog) {
             if matches!(answer, Output::ServeBlock { .. }) {
                 self.held_requests
-                    .insert(to, (now + self.max_backlog, answer));
+                    .insert(to, (now + self.max_backlog * HELD_REQUEST_FACTOR, answer));
             }
             return Some(self.create_probe(now, to));
         }

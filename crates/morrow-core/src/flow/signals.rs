@@ -14,6 +14,9 @@ pub(crate) struct LoadSignals {
     pub data_sync_delay: Duration,
     /// The age of the oldest own batch that is not proposable.
     pub undelivered_age: Duration,
+    /// The age of the oldest own batch that f + 1 peers have not reported. Faulty validators cannot
+    /// raise it above the delay to the median honest one.
+    pub unreported_age: Duration,
     /// For how long the next block to sequence has been final, unless peers have made it durable.
     pub sequencing_lag: Duration,
     /// For how long the oldest block that is not durable here has been final. A validator that

@@ -153,13 +153,30 @@ impl OwnLane {
         }
     }
 
-    /// Returns the age of the oldest batch that is not proposable. One of an earlier run does not
-    /// count, because it may be abandoned.
+    /// Returns the age of the oldest batch that is not proposable.
     pub fn get_undelivered_age(&self, io: &Context, table: &LaneTable) -> Duration {
+        self.get_oldest_age(io, table, |id| !table.availability.is_proposable(id))
+    }
+
+    /// Returns the age of the oldest batch that lacks the reports of this validator and f + 1 peers.
+    pub fn get_unreported_age(&self, io: &Context, table: &LaneTable) -> Duration {
+        self.get_oldest_age(io, table, |id| {
+            !table.availability.is_available(id)
+                && table.availability.get_reporters(id).len() <= io.network.get_honest_threshold()
+        })
+    }
+
+    /// Returns the age of the oldest unordered batch that passes `is_waiting`. One of an earlier run
+    /// does not count, because it may be abandoned.
+    fn get_oldest_age(
+        &self,
+        io: &Context,
+        table: &LaneTable,
+        is_waiting: impl Fn(&BatchId) -> bool,
+    ) -> Duration {
         let first_index = table.get_store(io.index).get_ordered_index() + 1;
-        let oldest = self.sent.range(first_index..).find(|(_, sent)| {
-            !sent.tickets.is_empty() && !table.availability.is_proposable(&sent.batch.id)
-        });
+        let oldest = (self.sent.range(first_index..))
+            .find(|(_, sent)| !sent.tickets.is_empty() && is_waiting(&sent.batch.id));
         oldest.map_or(Duration::ZERO, |(_, sent)| io.now - sent.created_at)
     }
 

@@ -28,6 +28,22 @@ const REFUSED_ATTEMPT_COUNT: u32 = 4;
 /// After this many refusals of the next block, peers are taken to have pruned it.
 const MAX_FORWARD_ATTEMPTS: u32 = 16;
 
+/// In resend periods, the time without a durable block after which a validator that sequences downloads.
+const SEQUENCING_TIMEOUT_PERIODS: u32 = 3;
+/// The same while late live data is arriving. A block's batches can then take several intervals.
+const DRAINING_TIMEOUT_PERIODS: u32 = 8;
+
+/// What a validator can expect of the batches of the blocks that it lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LiveData {
+    /// It does not receive them, or is too far behind to fetch the missing ones.
+    Unusable,
+    /// It has received them, or fetches them.
+    Usable,
+    /// They are queued for its link. A download would receive them twice, and delay them further.
+    Draining,
+}
+
 /// How far a validator that depends on downloads is behind.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum DownloadLag {
@@ -112,10 +128,14 @@ impl Log {
         };
     }
 
-    /// A caller that `is_sequencing` gets some time to build recent blocks from their batches.
-    pub fn start_downloads(&mut self, io: &mut Context, is_sequencing: bool) {
+    /// Unless `live_data` is unusable, the caller gets some time to build recent blocks from their batches.
+    pub fn start_downloads(&mut self, io: &mut Context, live_data: LiveData) {
         let durable_height = self.get_durable_height();
         self.update_jump(io);
+        // Each download keeps the live data late, which would start the next one.
+        let only_finishes = live_data == LiveData::Draining
+            && self.is_caught_up()
+            && self.sync.downloads.has_above(durable_height);
         let sync = &mut self.sync;
         sync.expire_requests(io, &self.tip);
         sync.history.record_sync(io.get_data_counts().synced);
@@ -131,14 +151,15 @@ impl Log {
         let period_count = match (self.pending.is_empty(), self.durable_at) {
             (false, _) => 1,
             (true, None) => 0,
-            (true, Some(_)) => 3,
+            (true, Some(_)) if live_data == LiveData::Draining => DRAINING_TIMEOUT_PERIODS,
+            (true, Some(_)) => SEQUENCING_TIMEOUT_PERIODS,
         };
         let mut heights = Vec::new();
         if let Some(height) = sync.jump_height {
             heights.push(height);
         } else if sync.network_height > durable_height
             && (!sync.is_window_complete()
-                || !is_sequencing
+                || live_data == LiveData::Unusable
                 || durable_height < io.network.get_handover_height()
                 || sync.downloads.has_above(durable_height)
                 || io.poll_timer(
@@ -149,7 +170,10 @@ impl Log {
             heights.extend(
                 (durable_height.0 + 1..=sync.network_height.0)
                     .take(count as usize + sync.downloads.count_buffered(durable_height))
-                    .map(Height),
+                    .map(Height)
+                    .take_while(|height| {
+                        !only_finishes || sync.downloads.has_above(height.minus(1))
+                    }),
             );
         }
         if sync.jump_height.is_none() {

@@ -13,7 +13,7 @@ mod sequencer;
 mod state;
 
 pub(crate) use self::block_sync::{MAX_PENDING_BLOCKS, MAX_STORED_VOTE_LEAD};
-pub(crate) use self::catch_up::DownloadLag;
+pub(crate) use self::catch_up::{DownloadLag, LiveData};
 pub(crate) use self::jobs::LogOutcome;
 pub(crate) use self::sequencer::Expansion;
 pub(crate) use self::state::Log;

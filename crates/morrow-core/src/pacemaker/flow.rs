@@ -11,6 +11,12 @@ pub fn get_flow_delay(io: &Context, delay: DeltaPercent) -> Duration {
     (io.get_delay(delay)).max(delay.to_duration(Duration::from_millis(100)))
 }
 
+/// Returns the time between slots for statements, from the `max_gap` of [`SLOT_GAP_VALIDATORS`].
+pub fn get_slot_gap(io: &Context, max_gap: DeltaPercent) -> Duration {
+    let count = io.network.validator_count.min(SLOT_GAP_VALIDATORS);
+    io.get_delay(max_gap) * count as u32 / SLOT_GAP_VALIDATORS as u32
+}
+
 /// The size of an owner's token bucket. It holds the transfers of one short interval.
 pub const OWNER_BURST: DeltaPercent = DeltaPercent(300);
 /// The size of a receiver's token bucket: the owner's, and what delays can compress into a burst.
@@ -23,6 +29,9 @@ pub const WINDOW_PERIOD: DeltaPercent = DeltaPercent(750);
 /// How long a sign of congestion counts. Otherwise the clients' backlogs would refill a queue as
 /// soon as it has become shorter.
 pub const CONGESTION_MEMORY: DeltaPercent = DeltaPercent(3000);
+/// A batch waits in a queue if f + 1 peers have not reported it after this time and one [`SLOT_GAP`].
+/// It allows for two message delays and [`MAX_POOLING_DELAY`].
+pub const MAX_REPORT_DELAY: DeltaPercent = DeltaPercent(300);
 /// A final block that is not durable after this time is late.
 pub const MAX_BLOCK_LAG: DeltaPercent = DeltaPercent(1000);
 /// The least time between two grants of one validator.

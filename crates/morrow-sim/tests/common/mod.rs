@@ -8,6 +8,11 @@ pub fn generate(name: &str, seed: u64, validators: usize, views: u64) -> Scenari
     Scenario::generate(name, seed, validators, views).unwrap()
 }
 
+pub fn load_scenario(name: &str) -> Scenario {
+    let path = format!("{}/scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    Scenario::from_toml(&std::fs::read_to_string(path).unwrap()).unwrap()
+}
+
 /// Keeps every timeout at its multiple of Δ. A raised estimate would hide a timeout that is too short.
 pub fn disable_delay_estimate(scenario: &mut Scenario) {
     let timing = scenario.timing.get_or_insert_default();
