@@ -33,6 +33,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Review of the flow control](flow-control-review.md)
 - [What 150 machines showed about the budgets](flow-control-runs.md)
 - [One flow controller, with credit](flow-credit.md)
+- [Leads about flow control, and tests that had been eased](leads-of-flow-control.md)
 - [When a lane flushes, and when the leader cuts](flush-timing.md)
 - [Budgets instead of feedback](lane-budgets.md)
 - [Lanes that hostile owners cannot halt](lane-leases.md)

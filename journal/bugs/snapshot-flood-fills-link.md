@@ -28,7 +28,11 @@ Lower limits for each peer cannot close that gap. A link of 1 Gbit/s carries abo
 A busy honest peer can need as much: 0.92 MB/s of whole batches, 0.43 MB/s of forwarded shards and 0.15 MB/s of statements. Trimming the limits by 5% would pass the test and still leave no room for honest data, so they are unchanged.
 A fix needs a fair share of one limit for all peers, which was not built. Until then, a link needs about 1.6 Gbit/s to be safe from this.
 
+The control limit was later halved, which leaves 109 MB/s. A shared limit was then worked out, and still not built. Beside 22 MB/s of hostile and 15 of honest control messages, bulk data has 80 MB/s.
+If honest lanes use their 43, a fair share is 0.76 MB/s for each peer that asks for more. An honest peer needs 0.86 for its guaranteed lane and its forwarded shards, so the limit would cut it too, also on a faster link.
+A fix must instead charge a peer more for the data that the lanes discard, which the transport does not learn.
+
 ## Tests
 
 `hostile_peers_cannot_fill_a_link_within_their_limits`, which covers the bulk channel, `unrequested_answer_delays_the_next_read` and `requested_answers_do_not_count_toward_the_rate_limit` in `morrow-node`.
-`known_issue_both_channels_together_can_fill_a_link` is expected to fail.
+`known_issue_hostile_peers_leave_a_link_the_guaranteed_rate_of_honest_lanes` is expected to fail.

@@ -87,7 +87,7 @@ fn one_raised_estimate_fails_no_guarded_view() {
             cluster.run_until(|cluster| cluster.get_status(1).view == view);
             let timeouts_ms = [0, 1].map(|index| 300 + cluster.get_status(index).backoff_ms);
             assert!(
-                timeouts_ms[0] > 2 * timeouts_ms[1],
+                timeouts_ms[0] > 3 * timeouts_ms[1],
                 "timeouts_ms={timeouts_ms:?}"
             );
             let recovery_ms = measure_recovery_ms(&mut cluster);

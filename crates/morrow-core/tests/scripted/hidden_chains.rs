@@ -117,7 +117,10 @@ fn invented_ancestors_cause_bounded_requests_and_are_never_reported() {
 fn unanswerable_requests_for_invented_ancestors_do_not_delay_the_real_ones() {
     // Ancestors are guessed only if the block is final before the tips are fetched, which depends on the phase.
     let counts = [750, 850, 900, 925].map(count_requests_for_invented_ancestors);
-    assert!(counts.iter().any(|count| *count > 48), "counts={counts:?}");
+    assert!(
+        counts[1..].iter().all(|count| *count > 48),
+        "counts={counts:?}"
+    );
 }
 
 /// Releases hidden chains `phase_ms` after a tick, and asserts that they delay no receipt.

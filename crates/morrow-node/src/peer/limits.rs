@@ -81,13 +81,31 @@ impl MeshLimits {
 mod tests {
     use super::*;
 
-    #[test]
-    fn hostile_peers_cannot_fill_a_link_within_their_limits() {
+    /// TCP and TLS leave 94% of 1 Gbit/s.
+    const LINK_BYTE_RATE: usize = 940_000_000 / 8;
+
+    /// Returns the bytes per second that 49 of 150 validators may send to one other.
+    fn get_hostile_rate() -> usize {
         let budget = morrow_types::DEFAULT_DATA_BUDGET;
         let [control, bulk] = [Channel::Control, Channel::Bulk]
             .map(|channel| MeshLimits::new(channel, 150, &Parameters::default(), budget));
-        let byte_rate = 49 * (control.cost_per_second + bulk.cost_per_second);
-        // TCP and TLS leave 94% of 1 Gbit/s.
-        assert!(byte_rate < 940_000_000 / 8, "byte_rate={byte_rate}");
+        49 * (control.cost_per_second + bulk.cost_per_second)
+    }
+
+    #[test]
+    fn hostile_peers_cannot_fill_a_link_within_their_limits() {
+        let byte_rate = get_hostile_rate();
+        assert!(byte_rate < LINK_BYTE_RATE, "byte_rate={byte_rate}");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_hostile_peers_leave_a_link_the_guaranteed_rate_of_honest_lanes() {
+        let honest_rate = morrow_types::DEFAULT_DATA_BUDGET as usize * 101 / 150;
+        let byte_rate = get_hostile_rate() + honest_rate;
+        assert!(
+            byte_rate < LINK_BYTE_RATE,
+            "known issue: byte_rate={byte_rate}"
+        );
     }
 }
