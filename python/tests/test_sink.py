@@ -257,6 +257,28 @@ def test_host_that_hangs_does_not_hide_the_next_one(devnet: Devnet, postgres: Po
         assert run_sink(devnet.directory, url, 1) == ""
 
 
+def test_hung_session_is_replaced_long_before_the_timeout(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    command = [*create_command(devnet.directory, postgres.url), "--timeout=3600"]
+    query = "SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND query = 'COMMIT'"
+    with start_process(command):
+        wait_until("the sink has a session", lambda: postgres.run_query(query) != [])
+        # Without blocks, the session holds no lock when it stops.
+        for index in range(2):
+            devnet.kill_validator(index)
+        time.sleep(2)
+        [[process_id]] = postgres.run_query(query)
+        os.kill(int(process_id), signal.SIGSTOP)
+        try:
+            for index in range(2):
+                devnet.start_validator(index)
+            height = submit_transfers(devnet, [1])
+            wait_until("the block is stored", lambda: postgres.get_height() >= height)
+        finally:
+            os.kill(int(process_id), signal.SIGCONT)
+
+
 def test_wait_for_a_block_is_no_outage_of_the_database(
     devnet: Devnet, postgres: Postgres, tmp_path: Path
 ) -> None:

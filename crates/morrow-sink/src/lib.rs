@@ -27,7 +27,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_QUEUED_BLOCKS: usize = 8;
 /// A transaction takes no further block after this time.
 const MAX_TRANSACTION_TIME: Duration = Duration::from_secs(1);
-/// A transaction may take `unavailable_timeout`, and at least this long.
+/// A write of blocks may take this long, or as long as the outage so far. The first transaction of a
+/// connection may take `unavailable_timeout` instead, because it can withdraw many rows.
 const MIN_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The source and the destination of the log.
@@ -51,13 +52,17 @@ impl Sink {
     pub async fn run(&self) -> Result<()> {
         let mut unavailable_since = None;
         loop {
-            match self.run_connection(&mut unavailable_since).await {
+            let mut started_at = Instant::now();
+            match self
+                .run_connection(&mut unavailable_since, &mut started_at)
+                .await
+            {
                 Ok(height) if self.is_complete(height) => return Ok(()),
                 Ok(height) => tracing::warn!("the database has returned to height {height}"),
                 Err(error) if database::is_outage(&error) => {
                     let since = unavailable_since.get_or_insert_with(|| {
                         tracing::warn!("the database is unavailable; retrying: {error:#}");
-                        Instant::now()
+                        started_at
                     });
                     if since.elapsed() >= self.unavailable_timeout {
                         return Err(error.context("the database is still unavailable"));
@@ -74,7 +79,12 @@ impl Sink {
     }
 
     /// Returns the stored height, once that is complete or the stream has passed its successor.
-    async fn run_connection(&self, unavailable_since: &mut Option<Instant>) -> Result<Height> {
+    /// Sets `started_at` to the start of each write.
+    async fn run_connection(
+        &self,
+        unavailable_since: &mut Option<Instant>,
+        started_at: &mut Instant,
+    ) -> Result<Height> {
         let mut client = self
             .database
             .connect()
@@ -115,8 +125,11 @@ impl Sink {
                 *since += idle_since.elapsed();
             }
             let write = self.write_blocks(&mut client, block, &mut blocks);
+            let outage_duration = unavailable_since.map_or(Duration::ZERO, |it| it.elapsed());
             let received_height;
-            (height, received_height) = timeout(transaction_timeout, write).await??;
+            *started_at = Instant::now();
+            (height, received_height) =
+                timeout(outage_duration.max(MIN_TRANSACTION_TIMEOUT), write).await??;
             (*unavailable_since, idle_since) = (None, Instant::now());
             if height < received_height {
                 return Ok(height);
