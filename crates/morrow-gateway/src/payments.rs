@@ -141,11 +141,11 @@ async fn look_up_payment(
     reference: &Reference,
     origin: Origin,
 ) -> PaymentResult {
-    let (payer, state_file) = (&gateway.payer, gateway.payer.get_state_file());
+    let payer = &gateway.payer;
     let (state, slot_end) = loop {
-        let slot_end = state_file.get_slot_end().await?;
+        let slot_end = payer.get_slot_end().await?;
         let state = payer.look_up_reference(reference.clone(), origin).await?;
-        if state != ReferenceState::Absent || state_file.get_slot_end().await? == slot_end {
+        if state != ReferenceState::Absent || payer.get_slot_end().await? == slot_end {
             break (state, slot_end);
         }
     };

@@ -253,6 +253,14 @@ impl Payer {
         crate::lookup::look_up_reference(&self.log, self.iter_logs(), &reference, origin).await
     }
 
+    /// Like [`StateFile::get_slot_end`], for the key that pays now: a predecessor until its cutover.
+    pub async fn get_slot_end(&self) -> Result<Timestamp> {
+        let paying = (self.predecessors.iter().filter(|it| !it.is_complete()))
+            .min_by_key(|it| it.cutover)
+            .map_or(&self.log, |it| &it.log);
+        paying.state_file.get_slot_end().await
+    }
+
     /// Returns the receipt of `settlement`, from the record or else from the validators.
     pub async fn fetch_receipt(&self, settlement: Settlement) -> Result<Receipt> {
         let is_sender = |it: &&StateFile| it.get_sender() == settlement.sender;

@@ -260,9 +260,24 @@ impl LogReader {
         }
     }
 
-    /// Waits until the record has every payment that had a receipt at the time of this call.
+    /// Waits until the record has every payment that had a receipt at the time of this call, and
+    /// the time of a block that is no earlier.
     pub async fn wait_until_fresh(&self) -> Result<()> {
         let deadline = self.compute_deadline(MAX_FRESHNESS_WAIT);
+        let bound = self.wait_for_quorum_height(deadline).await?;
+        // A hostile source can omit the header of a true page, which leaves the time of an earlier slot.
+        loop {
+            let next_height = self.watch_progress().borrow().next_height;
+            let job = (self.state_file).query(|it| Ok(it.get_cursor().get_timestamp_height()));
+            if job.await?.unwrap_or_default() >= bound {
+                return Ok(());
+            }
+            (self.wait_until(deadline, |it| it.next_height > next_height)).await?;
+        }
+    }
+
+    /// Returns a height above which no block had a receipt at this call, once the record has that block.
+    async fn wait_for_quorum_height(&self, deadline: Instant) -> Result<Height> {
         let mut bounds = self.quorum_reader.join_next_read();
         let mut is_open = true;
         loop {
@@ -281,7 +296,7 @@ impl LogReader {
                 change = bounds.changed(), if is_open => is_open = change.is_ok(),
                 result = self.wait_until(deadline, has_read) => {
                     if bound.is_some() || Instant::now() < deadline {
-                        return result.map(drop);
+                        return result.map(|_| bound.expect("the wait succeeds only with a bound"));
                     }
                 }
             }

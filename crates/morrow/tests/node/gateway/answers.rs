@@ -1,6 +1,6 @@
 //! Two gateways of one key give true answers.
 
-use super::property::hostile_api::{PageEditor, start_hostile_api};
+use super::property::hostile_api::{PageEditor, start_api, start_hostile_api};
 use super::*;
 use crate::payments::{SHORT_LIFETIME, wait_for_time};
 use crate::support::VALIDATOR_COUNT;
@@ -226,4 +226,23 @@ fn source_that_lies_about_the_end_of_its_pages_stops_no_payment() {
         wait_until("the command ends", || child.try_wait().unwrap().is_some());
         assert!(child.wait().unwrap().success());
     }
+}
+
+/// One such source loses its turn, which would leave a lookup only a moment to see its page.
+#[test]
+fn pages_without_headers_give_no_lookup_the_end_of_an_earlier_slot() {
+    let network = TestNetwork::start(&[]);
+    network.wait_for_more_blocks(0, 2);
+    let mut nodes = network.read_nodes();
+    let start_relay = |(index, node): (usize, &mut morrow_api::Node)| {
+        let address = network.get_address(VALIDATOR_COUNT + index, 1);
+        let honest_url = std::mem::replace(&mut node.url, format!("http://{address}"));
+        start_api(&address, honest_url, |page| page.certified = None, false)
+    };
+    let _apis = Vec::from_iter(nodes.nodes.iter_mut().enumerate().map(start_relay));
+    network.write_file("hostile.json", json!(nodes).to_string());
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "--nodes hostile.json");
+    let (status, body) = gateway.client.look_up("r1");
+    assert_eq!(status, 503, "{body}");
 }

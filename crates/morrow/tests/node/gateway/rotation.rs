@@ -290,3 +290,20 @@ fn skip_of_pruned_blocks_applies_to_a_predecessor() {
     network.run_json(&new.format_command("reconcile", &flag));
     network.run_json(&(new.format_single("r2", 2) + " --account a"));
 }
+
+#[test]
+fn lookup_before_the_cutover_names_the_slot_of_the_key_that_pays() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let old = Account::generate(&network, "old");
+    network.run_json(&old.format_command("reconcile", ""));
+    let cutover = Timestamp(morrow_client::get_unix_ms() + 3_600_000);
+    let new = Account::generate_with_flags(&network, "new", &format_rotation_at("old", cutover));
+    let gateway = GatewayProcess::spawn(&network, &new, 0, "");
+    gateway.client.wait_for_lookup("r1", 404);
+    let body = gateway.client.look_up("r1").1;
+    let length_ms =
+        network.get_network().parameters.transfer_lifetime_ms + morrow_types::MAX_ID_LEAD_MS + 1;
+    let offset_ms = u64::from_le_bytes(old.key.0.as_chunks().0[0]) % length_ms;
+    let slot_end_ms = body["slot_end_ms"].as_u64().unwrap();
+    assert_eq!(slot_end_ms % length_ms, offset_ms);
+}

@@ -1,33 +1,75 @@
 //! The API of a hostile validator. It relays an honest one's valid data, and hides every payment.
 
+use std::convert::Infallible;
+use std::task::{Context, Poll};
+
 use futures::stream::{self, BoxStream, StreamExt};
 use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::proto::validator_server::{Validator, ValidatorServer};
 use morrow_api::{Answer, HEARTBEAT_INTERVAL, encode_results, proto};
 use tokio::runtime::{Builder, Runtime};
+use tonic::body::Body;
+use tonic::codegen::{BoxFuture, Service, http};
+use tonic::server::NamedService;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Channel, Server};
 use tonic::{Request, Response, Result, Status, Streaming};
 
 pub type PageEditor = fn(&mut proto::ListTransfersResponse);
 
-struct HostileApi(ValidatorClient<Channel>, PageEditor);
+/// The last field says whether the status is false too.
+struct HostileApi(ValidatorClient<Channel>, PageEditor, bool);
 
 /// Serves `address` until the runtime is dropped.
 pub fn start_hostile_api(address: &str, honest_url: String, edit_page: PageEditor) -> Runtime {
+    start_api(address, honest_url, edit_page, true)
+}
+
+pub fn start_api(
+    address: &str,
+    honest_url: String,
+    edit_page: PageEditor,
+    is_status_false: bool,
+) -> Runtime {
     let runtime = Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
         .build()
         .unwrap();
     let _guard = runtime.enter();
-    let honest = ValidatorClient::new(Channel::from_shared(honest_url).unwrap().connect_lazy());
+    let channel = Channel::from_shared(honest_url).unwrap().connect_lazy();
+    let honest = ValidatorClient::new(channel.clone());
     let incoming = TcpIncoming::bind(address.parse().unwrap())
         .unwrap()
         .with_nodelay(Some(true));
-    let service = ValidatorServer::new(HostileApi(honest, edit_page));
-    runtime.spawn(Server::builder().serve_with_incoming(service, incoming));
+    let service = ValidatorServer::new(HostileApi(honest, edit_page, is_status_false));
+    let router = (Server::builder().add_service(service))
+        .add_optional_service((!is_status_false).then_some(MembershipRelay(channel)));
+    runtime.spawn(router.serve_with_incoming(incoming));
     runtime
+}
+
+/// A client counts no status until a node has proven the members.
+#[derive(Clone)]
+struct MembershipRelay(Channel);
+
+impl NamedService for MembershipRelay {
+    const NAME: &str = proto::membership_server::SERVICE_NAME;
+}
+
+impl Service<http::Request<Body>> for MembershipRelay {
+    type Response = http::Response<Body>;
+    type Error = Infallible;
+    type Future = BoxFuture<Self::Response, Infallible>;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Infallible>> {
+        self.0.poll_ready(context).map(|_| Ok(()))
+    }
+
+    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
+        let response = self.0.call(request);
+        Box::pin(async { Ok(response.await.unwrap()) })
+    }
 }
 
 #[tonic::async_trait]
@@ -45,6 +87,9 @@ impl Validator for HostileApi {
             .get_status(request.into_inner())
             .await?
             .into_inner();
+        if !self.2 {
+            return Ok(Response::new(status));
+        }
         Ok(Response::new(proto::GetStatusResponse {
             epoch: 0,
             is_ready: true,
