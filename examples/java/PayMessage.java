@@ -384,20 +384,31 @@ record Message(String id, String definition, List<Payment> payments) {
         // A cancellation request, a rejection or a return can quote the whole original message.
         Node root = bodies.get(0).getParentNode();
         require("Document".equals(root.getLocalName()), "the message body is not in a Document");
-        var documents = document.getElementsByTagNameNS("*", "Document");
-        for (int index = 0; documents.item(index) instanceof Element other; index++) {
-            int position = root.compareDocumentPosition(other);
-            require(other == root || (position & Node.DOCUMENT_POSITION_CONTAINED_BY) != 0,
-                    "the credit transfer is only quoted by a " + other.getNamespaceURI() + " message");
+        checkEnvelope(document.getDocumentElement(), root,
+                TYPES_BY_BODY.get(bodies.get(0).getLocalName()));
+        return bodies.get(0);
+    }
+
+    /** Refuses any sign, in {@code element} and outside {@code root}, of another type than {@code type}. */
+    private static void checkEnvelope(Element element, Node root, String type) {
+        if (element == root) {
+            return;
         }
-        String type = TYPES_BY_BODY.get(bodies.get(0).getLocalName());
-        var headers = document.getElementsByTagNameNS("*", "AppHdr");
-        for (int index = 0; headers.item(index) instanceof Element header; index++) {
-            String headerType = Xml.findText(header, "MsgDefIdr").orElse(type);
+        String namespace = String.valueOf(element.getNamespaceURI()), name = element.getLocalName();
+        boolean isMessage = name.equals("Document") || (namespace.startsWith(NAMESPACE_PREFIX)
+                && !namespace.substring(NAMESPACE_PREFIX.length()).matches("(head|nvlp)\\..*"));
+        require(!isMessage, "the credit transfer is only quoted by a " + namespace + " message");
+        if (name.equals("AppHdr")) {
+            String headerType = Xml.findText(element, "MsgDefIdr")
+                    .or(() -> Xml.findText(element, "MsgName")).orElse(type);
             require(headerType.startsWith(type),
                     "the credit transfer is only quoted by a " + headerType + " message");
         }
-        return bodies.get(0);
+        for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {
+            if (node instanceof Element child) {
+                checkEnvelope(child, root, type);
+            }
+        }
     }
 
     private static Payment parsePayment(String type, Element transaction,

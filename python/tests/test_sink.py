@@ -192,7 +192,8 @@ def test_row_that_is_in_the_log_again_is_not_listed_as_withdrawn(
     assert run_sink(devnet.directory, postgres.url, 1) == ""
     assert postgres.run_query("SELECT amount FROM withdrawn_transfers") == [["2"]]
     # Other transfers with the same sender and id must stay listed.
-    edits = ["amount = 9", "currency = 'USD'", "memo = 'x'", "receiver = ''"]
+    edits = ["amount = 9", "currency = 'USD'", "expires_at = now()", "memo = 'x'", "receiver = ''"]
+    edits += [f"{name} = 'x'" for name in ("end_to_end_id", "receiver_token", "sender_token")]
     postgres.run_query("CREATE TABLE original AS SELECT * FROM withdrawn_transfers")
     for edit in edits:
         name = edit.split()[0]
@@ -203,8 +204,8 @@ def test_row_that_is_in_the_log_again_is_not_listed_as_withdrawn(
     restart_validators(devnet, start_generation("newer"))
     assert run_sink(devnet.directory, postgres.url, height) == ""
     assert postgres.run_query("SELECT amount FROM transfers") == [["2"]]
-    query = "SELECT encode(withdrawn_by, 'escape') FROM withdrawn_transfers ORDER BY 1"
-    assert postgres.run_query(query) == [edit.split()[:1] for edit in edits]
+    query = "SELECT encode(withdrawn_by, 'escape') FROM withdrawn_transfers"
+    assert sorted(postgres.run_query(query)) == sorted(edit.split()[:1] for edit in edits)
 
 
 def test_rows_that_an_earlier_recovery_has_abandoned_are_withdrawn(

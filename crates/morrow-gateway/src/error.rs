@@ -90,9 +90,9 @@ impl ApiError {
     }
 
     /// The log has no payment of `reference` before the slot that ends at `slot_end`.
-    pub(crate) fn from_absence(reference: &Reference, slot_end: Timestamp) -> Self {
+    pub(crate) fn from_absence(reference: &Reference, slot_end: Option<Timestamp>) -> Self {
         Self {
-            slot_end_ms: Some(slot_end.0),
+            slot_end_ms: slot_end.map(|it| it.0),
             ..ErrorCode::NotFound
                 .with_message(format_args!("reference {reference} is not paid so far"))
         }

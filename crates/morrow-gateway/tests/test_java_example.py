@@ -166,17 +166,23 @@ def test_quoted_message_is_not_paid_but_one_in_an_envelope_is(hub: Hub) -> None:
         '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.056.001.08"><FIToFIPmtCxlReq>'
         f"<SplmtryData><Envlp>{document}</Envlp></SplmtryData></FIToFIPmtCxlReq></Document>"
     )
-    rejection = '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"/>'
+    namespace = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"
+    rejection = f'<Document xmlns="{namespace}"/>'
     header = "<AppHdr><MsgDefIdr>{}</MsgDefIdr></AppHdr>"
     for message in [
         cancellation,
         f"<Envelope>{rejection}<Original>{document}</Original></Envelope>",
         f"<Envelope>{header.format('admi.002.001.01')}<Original>{document}</Original></Envelope>",
+        f"<Envelope><AppHdr><MsgName>camt.056.001.08</MsgName></AppHdr>{document}</Envelope>",
+        f'<FIToFIPmtStsRpt xmlns="{namespace}">{document}</FIToFIPmtStsRpt>',
     ]:
         assert "only quoted" in hub.pay_message(message).stderr
     assert hub.gateways.read_transfers() == []
     for prefix in ["<AppHdr/>", header.format("pacs.008.001.08")]:
         assert hub.pay_message(f"<Envelope>{prefix}{document}</Envelope>").returncode == 0
+    end = "</FIToFICstmrCdtTrf>"
+    data = f"<SplmtryData><Envlp>{header.format('pain.001.001.09')}</Envlp></SplmtryData>"
+    assert hub.pay_message(document.replace(end, data + end)).returncode == 0
 
 
 def test_transaction_that_is_not_due_or_has_a_cover_is_not_paid(hub: Hub) -> None:

@@ -254,11 +254,15 @@ impl Payer {
     }
 
     /// Like [`StateFile::get_slot_end`], for the key that pays now: a predecessor until its cutover.
-    pub async fn get_slot_end(&self) -> Result<Timestamp> {
-        let paying = (self.predecessors.iter().filter(|it| !it.is_complete()))
-            .min_by_key(|it| it.cutover)
-            .map_or(&self.log, |it| &it.log);
-        paying.state_file.get_slot_end().await
+    /// Returns `None` while several predecessors may pay, because their slots differ.
+    pub async fn get_slot_end(&self) -> Result<Option<Timestamp>> {
+        let paying = Vec::from_iter(self.predecessors.iter().filter(|it| !it.is_complete()));
+        let log = match paying[..] {
+            [] => &self.log,
+            [predecessor] => &predecessor.log,
+            _ => return Ok(None),
+        };
+        log.state_file.get_slot_end().await.map(Some)
     }
 
     /// Returns the receipt of `settlement`, from the record or else from the validators.

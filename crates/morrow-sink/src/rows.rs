@@ -130,9 +130,11 @@ pub async fn delete_restored_rows(
     transaction: &Transaction<'_>,
     first_sequence: u64,
 ) -> Result<()> {
-    let statement = "DELETE FROM withdrawn_transfers
-        WHERE (id, sender, receiver, amount, currency, memo) IN
-            (SELECT id, sender, receiver, amount, currency, memo FROM transfers WHERE sequence >= $1)";
+    let statement = "DELETE FROM withdrawn_transfers w USING transfers t
+        WHERE t.sequence >= $1 AND (w.id, w.sender) = (t.id, t.sender)
+        AND (w.receiver, w.amount, w.currency, w.memo) = (t.receiver, t.amount, t.currency, t.memo)
+        AND (w.expires_at, w.end_to_end_id, w.sender_token, w.receiver_token)
+            IS NOT DISTINCT FROM (t.expires_at, t.end_to_end_id, t.sender_token, t.receiver_token)";
     transaction
         .execute(statement, &[&first_sequence.cast_signed()])
         .await?;

@@ -155,6 +155,10 @@ impl Replicator {
             }
         }
 
+        // A validator that starts or returns must not wait for a peer's idle summary.
+        if self.list_connected_peers().is_empty() {
+            self.active_until = Instant::now() + ACTIVE_PERIOD;
+        }
         let is_active = Instant::now() < self.active_until;
         inbox
             .summaries

@@ -26,6 +26,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let network = open_network(&arguments.connection)?;
+    // This comes first, because a node can become ready after it has sent no documents.
+    let sources = (arguments.channel.is_none()).then(|| network.check_document_sources());
     let statuses = match &arguments.channel {
         Some(channel) => vec![read_change_status(&network, channel)?],
         None => PendingChange::list(&RemoteDocuments::fetch(&network)?)?
@@ -34,7 +36,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .collect::<Result<_>>()?,
     };
     if statuses.is_empty() {
-        (network.check_document_sources()).context("cannot tell whether a change is pending")?;
+        sources
+            .transpose()
+            .context("cannot tell whether a change is pending")?;
     }
     if arguments.json {
         statuses.iter().try_for_each(|it| print_json(&it.json))

@@ -307,3 +307,21 @@ fn lookup_before_the_cutover_names_the_slot_of_the_key_that_pays() {
     let slot_end_ms = body["slot_end_ms"].as_u64().unwrap();
     assert_eq!(slot_end_ms % length_ms, offset_ms);
 }
+
+#[test]
+fn lookup_names_no_slot_while_two_predecessors_pay() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    for name in ["first", "second"] {
+        network.run_json(&Account::generate(&network, name).format_command("reconcile", ""));
+    }
+    let cutover = Timestamp(morrow_client::get_unix_ms() + 3_600_000);
+    let flags = format_rotation_at("first", cutover) + " --predecessor second.key";
+    let new = Account::generate_with_flags(&network, "new", &flags);
+    let gateway = GatewayProcess::spawn(&network, &new, 0, "");
+    gateway.client.wait_for_lookup("r1", 404);
+    let body = gateway.client.look_up("r1").1;
+    assert_eq!(
+        (&body["error"], body.get("slot_end_ms")),
+        (&json!("not_found"), None)
+    );
+}
