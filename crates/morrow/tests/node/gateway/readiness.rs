@@ -166,3 +166,21 @@ fn reload_does_not_end_an_outage_of_every_listed_validator() {
     gateway.reload_config();
     gateway.client.wait_for_status("GET /readyz", 200);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_gateway_that_pays_over_long_round_trips_stays_ready() {
+    let network = TestNetwork::start(&[]);
+    let account = Account::generate(&network, "bank");
+    network.run_json(&account.format_single("r1", 1));
+    let proxies = start_api_proxies(&network);
+    proxies.latency_ms.store(700, Ordering::Relaxed);
+    let gateway = GatewayProcess::spawn(&network, &account, 0, "--nodes slow.json");
+    gateway.client.pay_until_acknowledged(2..=2);
+    // The first 10 s are left to the start.
+    for second in 0..60 {
+        let (status, body) = gateway.client.try_request("GET /readyz", "").unwrap();
+        assert!(status == 200 || second < 10, "known issue: {body}");
+        sleep(Duration::from_secs(1));
+    }
+}

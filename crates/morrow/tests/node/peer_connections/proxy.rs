@@ -19,6 +19,8 @@ pub struct Proxies {
     pub bytes_per_second: AtomicU64,
     /// The delay of each connection's first bytes from the dialer, like that of a handshake.
     pub handshake_delay_ms: AtomicU64,
+    /// The delay of each direction of new connections, which does not limit their rate.
+    pub latency_ms: AtomicU64,
     /// Whether new connections pass only the dialer's first read, so that only its side completes TLS.
     pub stalls_after_hello: AtomicBool,
     /// Whether a burst of 16 KiB silences its direction, like a path that loses large packets.
@@ -67,7 +69,10 @@ impl Proxies {
         thread::spawn(move || {
             for dialer in listener.incoming().flatten() {
                 if let Ok(acceptor) = TcpStream::connect(&target) {
-                    self.join_sockets(Arc::new([dialer, acceptor]));
+                    match self.latency_ms.load(Relaxed) {
+                        0 => self.join_sockets(Arc::new([dialer, acceptor])),
+                        latency_ms => delay_sockets([dialer, acceptor], latency_ms),
+                    }
                 }
             }
         });
@@ -123,5 +128,27 @@ impl Proxies {
         if !is_silenced() {
             let _ = destination.shutdown(Shutdown::Both);
         }
+    }
+}
+
+fn delay_sockets(sockets: [TcpStream; 2], latency_ms: u64) {
+    for direction in 0..2 {
+        let [mut source, mut destination] =
+            [direction, 1 - direction].map(|index| sockets[index].try_clone().unwrap());
+        let (sender, chunks) = std::sync::mpsc::channel();
+        thread::spawn(move || {
+            let mut buffer = [0; 16384];
+            while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+                let due_at = Instant::now() + Duration::from_millis(latency_ms);
+                let _ = sender.send((due_at, buffer[..byte_count].to_vec()));
+            }
+        });
+        thread::spawn(move || {
+            for (due_at, bytes) in chunks {
+                thread::sleep(due_at.saturating_duration_since(Instant::now()));
+                let _ = destination.write_all(&bytes);
+            }
+            destination.shutdown(Shutdown::Write)
+        });
     }
 }
