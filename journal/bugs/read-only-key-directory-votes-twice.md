@@ -33,6 +33,9 @@ That log now counts as lost. An old id in the key directory is not inherited the
 | Refuse to start | One validator with a restored key backup would need an operator, although it can recover by itself. |
 | **Ignore the vote floor in memory, and void it on the disk before the first new floor or vote** | Chosen. A prepared member and the steps of `morrow recover` void it at once, because its nonce would outlive the floor. |
 
+Models that tested this found two faults. The machine writes an empty floor when it starts without one, which voided the log at once, and the first test passed only by a race. That record is now dropped until the log is voided.
+A member that had lost its whole key directory could neither recover without a share, nor prepare for the change that gives it one. Storing the share of an epoch that has not begun now adopts the data directory's id, because no earlier vote can be repeated with it.
+
 A restore of such a key backup now costs one recovery. If more than f do that together, their operators delete `directory-id` in the data directories, or start a generation.
 A log without a serial, which 0.5.0 wrote beside read-only keys, is still accepted. So is an id directory that returns with an old record, which is a restore of both directories.
 

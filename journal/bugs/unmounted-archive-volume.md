@@ -9,9 +9,9 @@
 **First fix.** The file `archive-directory` in the data directory recorded that the directory has had objects. A wipe lost that file, and the node again uploaded below the mount point.
 
 **Fix.** Writes need positive evidence: a generation's directory, or the file `new-archive`. The node creates that file with a new archive key, and deletes it once there are objects, so that it cannot stay below a later mount point.
-A data directory that records another path permits a new archive too. Reads go on, so a loss is reported.
+A record of another path permits a new archive too. It is in the data directory, and beside the key if possible, because a first version refused a wipe that came with a new URL. Reads go on, so a loss is reported.
 
-**Rejected.** A second record in the key directory, which may be read-only, and is lost with the machine. Refusing an old key with an empty data directory, without the new file, would stop a node that is wiped before its first upload.
+**Rejected.** Relying on the record in the key directory, which may be read-only, and is lost with the machine. Refusing an old key with an empty data directory, without the new file, would stop a node that is wiped before its first upload.
 
 **Cost.** After a real loss of every object, or with a supplied key and an empty directory, the operator creates `new-archive`.
 

@@ -137,6 +137,14 @@ impl DirectoryIds {
             && read_log_serial(&self.data.directory)? > 0)
     }
 
+    /// Ends [`Self::is_record_missing`] without voiding the vote log.
+    pub fn adopt_data_id(&self) -> Result<()> {
+        match self.data.read_id()? {
+            Some(id) if self.is_record_missing()? => self.keys.write_id(id),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the id directory's id and [`VoteSerial::read_min_serial`], unless either is damaged.
     fn read_recorded_ids(&self) -> Result<Option<(DirectoryId, u64)>> {
         Ok((self.keys.read_id()?).zip(self.vote_serial.read_min_serial()?))

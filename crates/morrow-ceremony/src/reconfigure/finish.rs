@@ -82,6 +82,10 @@ pub(super) fn store_share(
         check_single_identity(store, &next, &keys)?;
         lines.extend(create_vote_log(store, change, member, nodes_path, network)?);
     }
+    // The member has lost its key directory. Without a current share, it could not recover its votes.
+    if !is_joiner && store.keys.get_member().is_none() && !change.is_active() {
+        morrow_node::adopt_data_directory(&store.config, &store.genesis.to_network(), member)?;
+    }
     store.keys.mark_genesis_share(&store.key_directory)?;
     save_group_keys(&store.key_directory, &store.verifier.get_table())?;
     // A member that has missed an upgrade still starts the earlier binary, which cannot read this share.

@@ -68,6 +68,7 @@ impl OpenArchive {
         data_directory: &Path,
     ) -> Result<Self> {
         let guard = (config.url.to_directory()).map(|it| MountGuard::new(it, data_directory));
+        let guard = guard.map(|it| it.with_key_file(config.key_file.as_deref()));
         if let Some(guard) = &guard
             && config.needs_new_key()?
         {

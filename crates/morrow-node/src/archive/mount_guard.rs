@@ -21,6 +21,8 @@ const NEW_ARCHIVE_NAME: &str = "new-archive";
 pub(super) struct MountGuard {
     archive_directory: PathBuf,
     marker_path: PathBuf,
+    /// A copy of the marker, which shows a change of the directory after a wipe.
+    key_marker_path: Option<PathBuf>,
 }
 
 /// Permits the first upload to `directory`, for any data directory.
@@ -41,24 +43,37 @@ impl MountGuard {
         Self {
             archive_directory,
             marker_path: data_directory.join(MARKER_NAME),
+            key_marker_path: None,
         }
+    }
+
+    /// Also keeps the marker beside `key_file`, if that directory is writable.
+    pub fn with_key_file(mut self, key_file: Option<&Path>) -> Self {
+        self.key_marker_path = key_file.map(|it| it.with_added_extension("directory"));
+        self
     }
 
     /// Permits the first upload of a new key even if its directory is only created later.
     pub fn record_new_key(&self) {
-        self.write_marker(Path::new(""));
+        write_marker(&self.marker_path, Path::new(""));
     }
 
     /// Fails if the directory has no objects, although the data directory records an upload to it.
     pub fn check_recorded_upload(&self) -> io::Result<()> {
-        match self.read_marker()?.as_ref() == Some(&self.archive_directory) {
+        match read_marker(&self.marker_path)?.as_ref() == Some(&self.archive_directory) {
             true => self.check_directory(),
             false => Ok(()),
         }
     }
 
     pub fn check_directory(&self) -> io::Result<()> {
-        let (directory, marked_directory) = (&self.archive_directory, self.read_marker()?);
+        let (directory, marked_directory) =
+            (&self.archive_directory, read_marker(&self.marker_path)?);
+        let needs_marker = marked_directory.as_ref() != Some(directory);
+        let marked_directory = match (marked_directory, &self.key_marker_path) {
+            (None, Some(path)) => read_marker(path)?,
+            (marked_directory, _) => marked_directory,
+        };
         let is_marked = marked_directory.as_ref() == Some(directory);
         let (mut has_generation, mut is_new) = (false, false);
         for entry in directory.read_dir()? {
@@ -68,8 +83,9 @@ impl MountGuard {
         }
         let permit_path = directory.join(NEW_ARCHIVE_NAME);
         if has_generation {
-            if !is_marked {
-                self.write_marker(directory);
+            if needs_marker {
+                (self.key_marker_path.iter().chain([&self.marker_path]))
+                    .for_each(|it| write_marker(it, directory));
             }
             // It would stay below the mount point if the objects moved to a volume of their own.
             if is_new && let Err(error) = fs::remove_file(&permit_path) {
@@ -88,26 +104,26 @@ impl MountGuard {
         }
         Ok(())
     }
+}
 
-    fn read_marker(&self) -> io::Result<Option<PathBuf>> {
-        match fs::read_to_string(&self.marker_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => Ok(Some(result?.into())),
-        }
+fn read_marker(path: &Path) -> io::Result<Option<PathBuf>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => Ok(Some(result?.into())),
     }
+}
 
-    /// A full disk can free space only after an upload, so a failure must not prevent one.
-    fn write_marker(&self, directory: &Path) {
-        let (path, text) = (&self.marker_path, directory.as_os_str().as_encoded_bytes());
-        let write = || {
-            if path.try_exists()? {
-                fs::remove_file(path)?;
-            }
-            create_file_atomically(path, 0o600, |file| Ok(file.write_all(text)?))
-        };
-        if let Err(error) = write() {
-            tracing::warn!(%error, "cannot write {}", path.display());
+/// A full disk can free space only after an upload, so a failure must not prevent one.
+fn write_marker(path: &Path, directory: &Path) {
+    let write = || {
+        if path.try_exists()? {
+            fs::remove_file(path)?;
         }
+        let text = directory.as_os_str().as_encoded_bytes();
+        create_file_atomically(path, 0o600, |file| Ok(file.write_all(text)?))
+    };
+    if let Err(error) = write() {
+        tracing::warn!(%error, "cannot write {}", path.display());
     }
 }
 
@@ -150,6 +166,21 @@ mod tests {
             check().is_err(),
             "uploads to the empty mount point are allowed"
         );
+    }
+
+    #[test]
+    fn wiped_node_may_change_to_another_directory() {
+        let [first, second, keys, data, wiped] = [(); 5].map(|()| tempfile::tempdir().unwrap());
+        let check = |archive: &Path, data: &Path| {
+            let guard = MountGuard::new(archive.to_owned(), data);
+            (guard.with_key_file(Some(&keys.path().join("archive.key")))).check_directory()
+        };
+        let generation = first.path().join(Digest([1; 32]).to_string());
+        fs::create_dir(&generation).unwrap();
+        check(first.path(), data.path()).unwrap();
+        fs::remove_dir(&generation).unwrap();
+        check(first.path(), wiped.path()).unwrap_err();
+        check(second.path(), wiped.path()).unwrap();
     }
 
     #[test]

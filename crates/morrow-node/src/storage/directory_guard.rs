@@ -82,6 +82,17 @@ pub fn check_id_space(config: &Config) -> Result<()> {
     Ok(())
 }
 
+/// Gives an id directory without a record the id of the data directory. That is safe only for a member
+/// that has no share, and gets one of an epoch that has not begun: no earlier vote can then be repeated.
+pub fn adopt_data_directory(config: &Config, network: &Network, member: MemberId) -> Result<()> {
+    if config.data_directory.try_exists()? {
+        let data_disk = Arc::new(FileDisk::open_read_only(&config.data_directory)?);
+        let id_disk = Arc::new(FileDisk::open_shared(check_id_directory(config)?)?);
+        DirectoryIds::new(data_disk, id_disk, network, member.to_address()).adopt_data_id()?;
+    }
+    Ok(())
+}
+
 fn describe_failure(id_directory: &Path) -> String {
     format!(
         "cannot record the data directory's id in {}, and a restored one could then contradict its votes; {REMEDY}",
@@ -175,7 +186,7 @@ impl DirectoryGuard {
     ) -> Result<(), StorageError> {
         let state = &*self.0;
         let has_vote = records.iter().any(|it| matches!(it, LogRecord::Vote(_)));
-        let has_floor = (records.iter()).any(|it| matches!(it, LogRecord::VoteFloor(_)));
+        let has_floor = (records.iter()).any(|it| matches!(it, LogRecord::VoteFloor(Some(_))));
         // After the renewal, a start would trust the floor that this run has ignored.
         if (has_vote || has_floor) && state.is_log_unconfirmed.swap(false, Ordering::Relaxed) {
             log.append(&LogRecord::VoteFloor(None))?;
@@ -184,7 +195,10 @@ impl DirectoryGuard {
         if has_vote && !state.has_renewed.load(Ordering::Relaxed) {
             self.retry_until_recorded(|| self.renew_directory_id());
         }
-        records.iter().try_for_each(|record| log.append(record))?;
+        // A machine that starts without a floor writes this. `--recover` has voided the log by itself.
+        let is_deferred =
+            |it: &LogRecord| *it == LogRecord::VoteFloor(None) && self.is_log_unconfirmed();
+        (records.iter().filter(|it| !is_deferred(it))).try_for_each(|record| log.append(record))?;
         if !has_vote {
             return log.sync();
         }

@@ -274,7 +274,10 @@ fn id_directory_that_is_mounted_after_a_start_leaves_the_vote_log_intact() {
     network.run_script("mv ids volume; mkdir ids");
     network.spawn(0, network.create_validator_command(0));
     network.wait_for_log(0, "the id directory has no record of the earlier votes");
-    network.wait_for_log(0, "validator started");
+    wait_until("validator 0 has begun its recovery", || {
+        (network.get_http(0, "/status.json"))
+            .is_some_and(|it| it.1.contains("the vote log was lost"))
+    });
     network.stop_validator(0, Signal::TERM);
     network.run_script("rm -r ids; mv volume ids");
     assert!(!is_vote_log_lost(&mut network));

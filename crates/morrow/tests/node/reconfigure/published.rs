@@ -293,8 +293,9 @@ fn skipped_member_repeats_its_failed_backup_after_the_handover() {
 #[test]
 fn member_that_has_lost_its_key_files_receives_a_share_like_a_joiner() {
     let mut network = TestNetwork::start(&[]);
+    network.pay_transfers();
     network.stop_validator(3, Signal::TERM);
-    network.run_script("rm validator-3/validator.key");
+    network.run_script("cd validator-3; rm -f validator.key directory-id-* vote-serial-*");
     let text = network.run_members(
         3..4,
         "card --directory . --member 3 --new-identity --output 3.json",
