@@ -16,6 +16,7 @@ Models noted these while they tested releases 0.4.0 to 0.5.1.
 | `submit --reference` cannot pay with a window. | [window-refuses-single-submit](bugs/window-refuses-single-submit.md) |
 | A SIGTERM after a reload skips the last read. | [reload-skips-final-read](bugs/reload-skips-final-read.md) |
 | An archive with a withdrawn tail fails `reconcile`. | [withdrawn-tail-fails-reconcile](bugs/withdrawn-tail-fails-reconcile.md) |
+| A converted file that gets a window pays a reused reference twice. | [converted-file-forgets-reused-reference](bugs/converted-file-forgets-reused-reference.md) |
 | The manual's backup command works only once. | It now replaces the previous backup. |
 | An idle master key needs `--skip-pruned` more than once. | The manual was wrong. |
 
@@ -32,7 +33,6 @@ Models noted these while they tested releases 0.4.0 to 0.5.1.
 
 ## Not tried
 
-- A gateway of release 0.5.0 or earlier without a window ignores the second payment of a reference that another copy's window has forgotten. If it gets a window later, a retry may be paid again.
 - After a restore for release 0.3.0 beside a later lock file, the next conversion may set that release's write-ahead log aside.
 - A gateway does not fetch the earlier receipts of its predecessors.
 - After a generation, an attempt that a deadline has rejected may be listed as possibly acknowledged.

@@ -73,6 +73,9 @@ pub struct Summary {
     /// The generations that have replaced a sibling which the file had entered. Each has its network's number,
     /// and the first height of either of the two.
     pub replacing_generations: Vec<(u32, GenerationStart)>,
+    /// Up to this block time, an earlier release has read the log without a reference window. It kept only the
+    /// first payment of a reference that another copy had forgotten.
+    pub reuse_ignored_until_ms: u64,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
@@ -252,6 +255,7 @@ impl Summary {
             announcement: None,
             announced_cutover: None,
             replacing_generations: Vec::new(),
+            reuse_ignored_until_ms: 0,
             unfinished_rows: RangeMap::new(),
             retirement: None,
             tag_key_fingerprint: None,

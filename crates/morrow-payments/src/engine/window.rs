@@ -140,6 +140,10 @@ impl Engine {
             cursor.timestamp_ms,
             window_ms.saturating_add(MAX_CREATION_LEAD_MS),
         );
+        // Until then, a reference's first payment also stands for any later one that the file lacks.
+        if end_ms <= self.summary.reuse_ignored_until_ms {
+            return Ok(());
+        }
         // A retired key has no later payment, so its successor's later requests need no refusal.
         let payments_end_ms = (self.summary.retirement).map_or(u64::MAX, |it| {
             it.cutover.0.max(cursor.anchors.last_transfer_ms + 1)

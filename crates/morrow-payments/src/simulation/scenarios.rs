@@ -292,6 +292,24 @@ fn file_that_reads_the_log_before_it_has_a_window_keeps_the_later_payment() {
 }
 
 #[test]
+fn converted_file_forgets_nothing_until_its_window_has_passed_the_conversion() {
+    let mut scenario = Scenario::new(None);
+    scenario.pay_order(&scenario.create_request("daily"));
+    scenario.advance_time(30 * MINUTE_MS);
+    // Another copy has paid this, and the earlier release has ignored that payment.
+    let second = scenario.create_request("daily");
+    scenario.run_job(|engine| {
+        engine.summary.reuse_ignored_until_ms = engine.get_cursor().timestamp_ms;
+        engine.summary.reference_window_ms = Some(WINDOW_MS);
+    });
+    scenario.advance_time(6 * MINUTE_MS);
+    scenario.assert_reuse_conflict(&second);
+    scenario.advance_time(12 * MINUTE_MS);
+    scenario.assert_window_conflict(&second);
+    scenario.pay_order(&scenario.create_request("daily"));
+}
+
+#[test]
 fn earlier_payment_of_a_reference_counts_again_once_the_later_one_is_withdrawn() {
     let mut scenario = Scenario::new(Some(WINDOW_MS));
     let first = scenario.create_request("daily");

@@ -198,6 +198,12 @@ fn convert_summary(old: OldSummary, anchors: Vec<OldAnchors>, version: u32) -> S
         network
     };
     Summary {
+        reuse_ignored_until_ms: old
+            .networks
+            .iter()
+            .map(|it| it.timestamp_ms)
+            .max()
+            .unwrap_or(0),
         networks: old.networks.into_iter().map(convert_network).collect(),
         current_network: old.current_network,
         may_lack_random_ids: old.may_lack_random_ids,

@@ -40,6 +40,7 @@ pub fn migrate_format_6(connection: &Connection, account: &Account) -> Result<()
     check_sender(&prefix.0, &account.sender)?;
     let new = Summary::new(account.sender);
     let [first_row_id, next_row_id] = prefix.6;
+    let cursor_ms = prefix.1.iter().map(|it| it.timestamp_ms).max();
     let added = (
         new.has_reused_tags,
         new.has_forgotten_losses,
@@ -50,6 +51,7 @@ pub fn migrate_format_6(connection: &Connection, account: &Account) -> Result<()
         new.announcement,
         new.announced_cutover,
         new.replacing_generations,
+        cursor_ms.filter(|_| prefix.7.is_none()).unwrap_or(0),
     );
     write_root(connection, &[&encode(&(prefix, added)), rest].concat())?;
     create_missing_tables(connection)?;

@@ -184,3 +184,13 @@ fn announcement_that_an_earlier_release_has_stored_as_a_payment_is_applied() {
         assert_eq!(engine.get_paid_count(), paid_count - 1);
     });
 }
+
+#[test]
+fn conversion_records_until_when_a_second_payment_may_be_missing() {
+    for version in [5, 6] {
+        Fixture::load(version).run_transaction(|engine| {
+            let cursor_ms = engine.get_cursor().timestamp_ms;
+            assert!(cursor_ms > 0 && engine.summary.reuse_ignored_until_ms == cursor_ms);
+        });
+    }
+}
