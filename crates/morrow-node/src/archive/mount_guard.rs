@@ -1,7 +1,7 @@
 //! Keeps a node from starting a second archive below the mount point of an unmounted volume.
 //!
 //! An empty directory proves nothing, and the data directory can be lost with what it has recorded.
-//! So an archive begins only in a directory that has the file [`NEW_ARCHIVE_NAME`].
+//! So an archive begins only in a directory that has the file [`NEW_KEY_NAME`] or [`NEW_ARCHIVE_NAME`].
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -13,8 +13,11 @@ use morrow_keys::{create_file_atomically, sync_path};
 /// The file in the data directory with the path of the archive that this node has uploaded to.
 /// It is empty while the archive of a new key has no objects.
 const MARKER_NAME: &str = "archive-directory";
-/// The file in the archive's directory that permits the first upload.
+/// The file in the archive's directory by which the operator permits a first upload.
 const NEW_ARCHIVE_NAME: &str = "new-archive";
+/// The file that a node creates there with a new key. That can be below a mount point, so it does not
+/// override the record of an upload.
+const NEW_KEY_NAME: &str = "awaits-first-upload";
 
 /// Refuses writes to a directory without objects, unless the archive is known to be new.
 #[derive(Clone)]
@@ -27,7 +30,7 @@ pub(super) struct MountGuard {
 
 /// Permits the first upload to `directory`, for any data directory.
 pub(super) fn mark_new_archive(directory: &Path) {
-    let path = directory.join(NEW_ARCHIVE_NAME);
+    let path = directory.join(NEW_KEY_NAME);
     let create = || {
         File::create(&path)
             .map_err(Into::into)
@@ -75,21 +78,30 @@ impl MountGuard {
             (marked_directory, _) => marked_directory,
         };
         let is_marked = marked_directory.as_ref() == Some(directory);
-        let (mut has_generation, mut is_new) = (false, false);
+        let (mut has_generation, mut permit_names) = (false, Vec::new());
         for entry in directory.read_dir()? {
             let name = entry?.file_name();
             has_generation |= name.to_string_lossy().parse::<Digest>().is_ok();
-            is_new |= name == NEW_ARCHIVE_NAME;
+            permit_names.extend(
+                [NEW_ARCHIVE_NAME, NEW_KEY_NAME]
+                    .into_iter()
+                    .find(|it| name == *it),
+            );
         }
+        let is_new = permit_names
+            .iter()
+            .any(|it| *it == NEW_ARCHIVE_NAME || !is_marked);
         let permit_path = directory.join(NEW_ARCHIVE_NAME);
         if has_generation {
             if needs_marker {
                 (self.key_marker_path.iter().chain([&self.marker_path]))
                     .for_each(|it| write_marker(it, directory));
             }
-            // It would stay below the mount point if the objects moved to a volume of their own.
-            if is_new && let Err(error) = fs::remove_file(&permit_path) {
-                tracing::debug!(%error, "cannot delete {}", permit_path.display());
+            // They would stay below the mount point if the objects moved to a volume of their own.
+            for path in permit_names.iter().map(|it| directory.join(it)) {
+                if let Err(error) = fs::remove_file(&path) {
+                    tracing::debug!(%error, "cannot delete {}", path.display());
+                }
             }
         } else if !is_new && (is_marked || marked_directory.is_none()) {
             let evidence = match is_marked {
@@ -166,6 +178,19 @@ mod tests {
             check().is_err(),
             "uploads to the empty mount point are allowed"
         );
+    }
+
+    #[test]
+    fn first_start_before_the_mount_permits_no_upload_after_a_later_unmount() {
+        let [archive, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let guard = MountGuard::new(archive.path().to_owned(), data.path());
+        let generation = archive.path().join(Digest([1; 32]).to_string());
+        fs::create_dir(&generation).unwrap();
+        guard.check_directory().unwrap();
+        // The unmount uncovers the file of the first start.
+        fs::remove_dir(&generation).unwrap();
+        mark_new_archive(archive.path());
+        guard.check_directory().unwrap_err();
     }
 
     #[test]

@@ -433,9 +433,7 @@ fn prepare_does_not_take_an_empty_mount_point_for_the_archive() {
     network.run_script(r#"mkdir -m 700 store; printf '\n[archive]\nurl = "file://%s/store"\n' "$PWD" >> validator-0/config.toml"#);
     network.assert_step_failure("prepare", 0, "the archive has no objects");
     network.run_steps("prepare --abandon-archived-up-to 0", 0..1);
-    network.run_script(
-        r#"rm store/new-archive; printf %s "$PWD/store" > validator-0/data/archive-directory"#,
-    );
+    network.run_script(r#"printf %s "$PWD/store" > validator-0/data/archive-directory"#);
     network.assert_step_failure(
         "prepare --abandon-archived-up-to 0",
         0,
