@@ -20,7 +20,7 @@ Three mistakes were found on the way. An observer probed a later block with a fo
 And a submission confirmed a header before it had matched the receipt to its transfer, so any validator could have made the client open f + 1 connections for each answer.
 
 **Cost.** The first read of a retired block needs up to two more rounds of requests. From a single holder, it needs all headers up to the handover: a follower waits, and other reads fail after 15 s and continue when repeated.
-A block that fewer than f + 1 members store, below a gap in every node's log, can be read only from a node that is listed alone.
+A header of an archived block costs its node a read of the archive, so a follower of archived history about doubles those reads. A block that fewer than f + 1 members store, below a gap in every node's log, can be read only from a node that is listed alone.
 
 `follow` read about 2,900 empty blocks of a retired key from four real validators, in three alternating runs on a busy machine. A debug build of this client took 6.9 to 8.2 s, against 6.7 to 6.8 s for release 0.5.0. From validators of 0.5.0, it took 5.4 to 6.1 s, against 4.7 to 5.7 s.
 With two listed nodes, one of them paused, it took 15 s, which includes two waits of 5 s.

@@ -21,9 +21,9 @@ use super::hedge::run_hedged;
 use super::{ClientError, Connector};
 
 /// The most headers in one request, and the most that are confirmed in advance.
-pub(super) const MAX_RANGE_LENGTH: u64 = DIGEST_CHECKPOINT_INTERVAL;
+const MAX_RANGE_LENGTH: u64 = DIGEST_CHECKPOINT_INTERVAL;
 /// Up to this distance from an anchor, the hash chain costs less than asking f + 1 members.
-const SHORT_RANGE_LENGTH: u64 = 16;
+pub(super) const SHORT_RANGE_LENGTH: u64 = 16;
 /// A slower request shortens the next range, and moves it to the next node. Releases before 0.5.1
 /// send whole blocks.
 const MAX_RANGE_DURATION: Duration = Duration::from_secs(1);

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::epoch_tracker::EpochTracker;
 use super::headers::is_recent;
 use super::hedge::run_hedged;
-use super::history_check::MAX_RANGE_LENGTH;
+use super::history_check::SHORT_RANGE_LENGTH;
 use super::target::Target;
 use super::{Client, ClientError};
 use crate::ReceiptVerifier;
@@ -233,11 +233,13 @@ async fn confirm_page_history(
     let headers = page.receipts.iter().map(|it| &it.certified.header);
     let mut headers = Vec::from_iter(headers.chain(get_header(page)));
     headers.dedup();
-    for header in &headers {
-        let max_height = header.height.plus(MAX_RANGE_LENGTH);
-        let last = headers[headers.partition_point(|it| it.height <= max_height).max(1) - 1];
-        let read_ahead = last.height.0.saturating_sub(header.height.0);
-        epochs.confirm_history(header, read_ahead).await?;
+    // Reading ahead costs the source every header in between, so it ends at a longer gap.
+    for run in headers.chunk_by(|a, b| b.height <= a.height.plus(SHORT_RANGE_LENGTH)) {
+        let last_height = run[run.len() - 1].height;
+        for header in run {
+            let read_ahead = last_height.0.saturating_sub(header.height.0);
+            epochs.confirm_history(header, read_ahead).await?;
+        }
     }
     Ok(())
 }

@@ -192,6 +192,21 @@ async fn block_of_a_recovery_that_the_segments_miss_is_refused() {
 }
 
 #[tokio::test]
+async fn listing_of_few_transfers_reads_no_headers_between_them() {
+    let mut mock = MockNetwork::start(&[Honest; 4]).await;
+    let start_ms = get_unix_ms() - 300;
+    for index in 0..300 {
+        let transfer = (index % 100 == 0).then(|| sign_transfer(&mock.network, start_ms, index));
+        (mock.log.lock().unwrap()).append_block(start_ms + index, transfer.as_slice());
+    }
+    mock.log.lock().unwrap().replace_key(4);
+    mock.install_genesis();
+    assert_eq!(list_transfers(&mock).await.unwrap().len(), 3);
+    let block_count = mock.log.lock().unwrap().streamed_block_count;
+    assert!(block_count < 50, "{block_count} blocks");
+}
+
+#[tokio::test]
 async fn follower_confirms_many_blocks_at_once() {
     let history = forge_history(&[Honest; 4], 4, 500).await;
     assert_follows_log(&history.mock).await;

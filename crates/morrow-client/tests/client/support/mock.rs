@@ -331,6 +331,7 @@ impl MockValidator {
     async fn wait_for_chunks(&self, height: u64) -> Vec<BlockChunk> {
         loop {
             if let Some(block) = self.list_blocks().get(height as usize - 1) {
+                self.log.lock().unwrap().streamed_block_count += 1;
                 return split_block(block, 2);
             }
             sleep(Duration::from_millis(10)).await;

@@ -34,6 +34,8 @@ pub struct TestLog {
     pub previous_handover: Option<Handover>,
     /// Whether every node's status says that it is not ready.
     pub is_halted: bool,
+    /// The number of blocks that all nodes have streamed.
+    pub streamed_block_count: usize,
     /// Those of each new block.
     lane_indexes: Vec<u64>,
     epoch: u64,
@@ -56,6 +58,7 @@ impl TestLog {
             previous_blocks: Vec::new(),
             previous_handover: None,
             is_halted: false,
+            streamed_block_count: 0,
             handover: None,
             genesis,
         }
