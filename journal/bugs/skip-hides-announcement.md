@@ -7,5 +7,6 @@ An idle copy with an outdated key file skipped the pruned block, and repeated it
 **Cause.** The log has the announcement once, and a skip replaces a proof with the user's word. That word now includes that the key file is current, which is no fix.
 
 **Options (reasoned).** Announcing again within each retention period would make a retired key send transfers for ever, and a payer does not know that period.
+A successor could instead announce again whenever a node has pruned the last announcement. That is the next thing to try, but helps only while it runs, and still never ends.
 
-**Test.** The expected failure `known_issue_outdated_copy_that_reads_no_announcement_pays_nothing` shows that validators order such a copy's transfers.
+**Test.** The expected failure `known_issue_copy_that_skips_the_announcement_stops_at_the_cutover`.

@@ -174,6 +174,65 @@ fn sibling_that_keeps_the_original_payment_ends_the_loss_of_its_repayment() {
 }
 
 #[test]
+fn loss_in_a_replaced_sibling_does_not_let_a_forgotten_request_pay_again() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    scenario.advance_time(5 * MINUTE_MS);
+    let created = Timestamp(scenario.validators.clock_ms + 4 * MINUTE_MS);
+    let request = Order {
+        origin: Origin::Request { created },
+        ..create_order("a")
+    };
+    scenario.pay_order(&request);
+    let mut sibling = scenario.validators.clone();
+    scenario.validators.start_generation(1, 7 * MINUTE_MS);
+    scenario.pay_order(&request);
+    sibling.append_block(MINUTE_MS, || false);
+    sibling.start_generation(0, 20 * MINUTE_MS);
+    scenario.validators = sibling;
+    scenario.get_settlement(&request);
+    // The window forgets the original, and a third generation brings the request back into it.
+    scenario.advance_time(30 * MINUTE_MS);
+    scenario.validators.start_generation(2, MINUTE_MS);
+    scenario.assert_window_conflict(&request);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_copy_that_skips_the_announcement_stops_at_the_cutover() {
+    for is_skipped in [false, true] {
+        let mut scenario = Scenario::new(None);
+        let cutover = Timestamp(scenario.validators.clock_ms);
+        let account = Account::new(&scenario.key, &scenario.validators.network).unwrap();
+        let retirement = Retirement {
+            cutover,
+            successor: Some(PublicKey([2; 32])),
+        };
+        let attempt = crate::decision::Attempt {
+            id: (account.schedule)
+                .derive_id(account.schedule.get_slot(cutover.0), &account.cutover_tag),
+            is_recorded: false,
+            is_exact: false,
+            needs_proof: false,
+        };
+        let order = retirement.create_announcement(&account).unwrap();
+        (scenario.validators.received).push(account.sign_order(&order, attempt).unwrap());
+        scenario.validators.append_block(1, || true);
+        if is_skipped {
+            let height = Height(scenario.validators.log.len() as u64 + 1);
+            Process::start(account, &scenario.version)
+                .run_transaction(&mut scenario.version, |it| it.skip_blocks(height).unwrap());
+        }
+        scenario.advance_time(MINUTE_MS);
+        let actual = scenario.run_job(|it| it.find_passed_cutover(Timestamp(0)));
+        assert!(
+            actual.is_some() || is_skipped,
+            "the announcement was not applied"
+        );
+        assert!(actual.is_some(), "known issue: the copy goes on paying");
+    }
+}
+
+#[test]
 fn forgotten_repayment_is_not_listed_as_unpaid() {
     let mut scenario = Scenario::new(Some(WINDOW_MS));
     let request = scenario.create_request("a");
