@@ -6,7 +6,7 @@ A model that tested release 0.5.1 found these by reading the code.
 |---|---|---|
 | Without `[archive]`, which `prepare` advised for an unreadable store, the validator prunes blocks that were never uploaded | Real by the code, not run: only that table makes retention wait. The advice now names a copy of the configuration, for the command alone, which applies no retention. | `run_on_a_backup_does_not_fill_an_empty_store_before_prepare` follows it |
 | `validator --check` does not load `archive.key` | Real and fixed. It loads an existing key, and creates none. | `new_archive_key_is_backed_up_and_checked` |
-| A joiner's automatic backup precedes its `archive.key` | Real for every new archive, and fixed. A new key makes `backup_command` run. | The same |
+| A joiner's automatic backup precedes its `archive.key` | Real for every new archive, and fixed. A key that [the last backup lacked](bugs/new-archive-key-overwrites-backup.md) makes `backup_command` run. | The same |
 | A failed write of `member-records/` waits for the next record | Real and fixed. It is repeated, within a minute. | `failed_write_of_a_record_copy_is_repeated` |
 | A failed write of `group-keys-*` waits for the next key or start | Real and fixed. It is repeated every 2 s. | `failed_write_of_the_group_keys_is_repeated` |
 | `archive export` omits the last blocks after a read error | Real by the code, and fixed with [the other read errors](bugs/read-error-hides-last-blocks.md). | `highest_blocks_that_a_start_could_not_read_return_at_the_next` covers its reader |

@@ -41,5 +41,4 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 
 | Area | Lead |
 |---|---|
-| Clients | A hung database may double the sink's timeout. |
 | Proxies | A local user could bind HAProxy's abstract socket before it starts. |

@@ -87,9 +87,8 @@ impl BackupMonitor {
         let has_later_share = (present.shares.iter()).any(|it| it.components().count() > 1);
         // The backup of a member that has left must lose its shares too.
         let has_left = current.change.has_departed(setup.index) && present.shares.is_empty();
-        if is_recorded.map_or(has_later_share || present.has_archive_key, |is_current| {
-            !is_current
-        }) {
+        // Without a record, the archive key may be a new one, and the backup have the right one.
+        if is_recorded.map_or(has_later_share, |is_current| !is_current) {
             if !Config::load(&setup.config_path)?.backup_command.is_empty() {
                 let store = KeyStore::open(&setup.config_path)?;
                 // The command may overwrite the only backup, which then has the only copy of that share.

@@ -177,3 +177,13 @@ fn new_archive_key_is_backed_up_and_checked() {
     network.run_script("echo 00 >validator-3/archive.key");
     assert_failure(&network.run_client(check_line), 1, "is not an archive key");
 }
+
+#[test]
+fn new_archive_key_does_not_replace_a_backup_with_unknown_contents() {
+    let mut network = start_with_backup_command();
+    network.stop_validator(3, Signal::TERM);
+    network.run_script(r#"mkdir -m 700 backup store; printf '\n[archive]\nurl = "file://%s/store"\n' "$PWD" >> validator-3/config.toml"#);
+    network.start_validators(3..4);
+    network.wait_for_more_blocks(3, 30);
+    network.run_script("test -e validator-3/archive.key && test ! -e backup/shares");
+}
