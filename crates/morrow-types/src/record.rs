@@ -37,6 +37,8 @@ pub enum LogRecord {
     Generation(LoggedGeneration),
     /// The validator casts no further consensus vote. The latest of these is never pruned.
     GenerationEnd(GenerationEnd),
+    /// The accusations that list proposers on the skip list. The latest of these is never pruned.
+    Listings(Arc<Vec<crate::Accusation>>),
 }
 
 /// The generation of a vote log.
@@ -90,6 +92,7 @@ impl LogRecord {
             | Self::Generation(_)
             | Self::GenerationEnd(_) => None,
             Self::Vote(subject) => subject.get_view(),
+            Self::Listings(accusations) => accusations.iter().map(|it| it.view).max(),
             Self::Proposal(proposal) => Some(proposal.view),
             Self::Certificate(certificate) => certificate.subject.get_view(),
         }

@@ -224,6 +224,20 @@ impl SkipPolicy for AgreedList {
             .collect()
     }
 
+    fn list_listings(&self) -> Vec<Accusation> {
+        let effective = self.table.get_effective();
+        let accusations = (self.network.iter_validators()).map(|it| effective.get_accusation(it));
+        accusations.filter(|it| self.is_in_list(*it)).collect()
+    }
+
+    fn restore_listings(&mut self, listings: &[Accusation]) {
+        // A backdated view can make a record look like one of the previous epoch.
+        let network = self.network;
+        for accusation in listings.iter().filter(|it| network.contains(it.proposer)) {
+            self.hold_accusation(*accusation);
+        }
+    }
+
     fn poll_output(&mut self, now: Duration) -> Option<SkipOutput> {
         if now >= self.get_deadline() {
             self.broadcast_accusations(now);

@@ -42,6 +42,14 @@ pub trait SkipPolicy: Send {
         Vec::new()
     }
 
+    /// Returns the accusations that list their proposers.
+    fn list_listings(&self) -> Vec<Accusation> {
+        Vec::new()
+    }
+
+    /// Takes the result of [`Self::list_listings`] from an earlier run.
+    fn restore_listings(&mut self, _: &[Accusation]) {}
+
     /// Returns the next output that is due.
     fn poll_output(&mut self, _now: Duration) -> Option<SkipOutput> {
         None

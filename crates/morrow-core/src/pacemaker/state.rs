@@ -457,6 +457,10 @@ impl Pacemaker {
         self.skip_list.enter_view(io.now, self.view);
     }
 
+    pub fn restore_listings(&mut self, listings: &[Accusation]) {
+        self.skip_list.restore_listings(listings);
+    }
+
     pub fn is_listed(&self, proposer: ValidatorIndex) -> bool {
         self.skip_list.is_listed(proposer)
     }
@@ -504,6 +508,7 @@ impl Pacemaker {
                     io.emit(Event::ProposerAccused { proposer, view })
                 }
                 SkipOutput::Listed(Accusation { view, proposer }, end) => {
+                    io.defer_listings(self.skip_list.list_listings());
                     io.emit(Event::ProposerListed {
                         proposer,
                         view,

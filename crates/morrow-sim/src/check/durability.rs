@@ -55,6 +55,7 @@ impl SyncedRecords {
                 (self.has_vote_floor, self.has_lost_votes) = (true, floor.is_none())
             }
             LogRecord::Vote(_)
+            | LogRecord::Listings(_)
             | LogRecord::LegacyRecovery
             | LogRecord::LegacyCopiedLog
             | LogRecord::Generation(_)
