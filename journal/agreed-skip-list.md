@@ -97,7 +97,7 @@ a restart answer. For each proposer, a validator sorts the views that it has rec
 | The (2f + 1)-th highest | *effective* | f + 1 honest validators have sent it, so all will adopt it |
 
 **4. The list** holds the proposers of the f most recent effective accusations. An accusation expires at the second multiple of 1,024 after the view
-that it names, so it lasts at most one *term* of 2,048 views. That is 34 minutes with one-second blocks. A new epoch starts with an empty list.
+that it names, so it lasts at most one *term* of 2,048 views. That is 34 minutes with one-second blocks. A new epoch starts with an empty list, and a restart [restores it](bugs/skip-list-lost-at-restart.md).
 
 **5. A listing applies** to the views that open 6Δ after its accusation became effective. While other listings wait, that can take twice as long.
 

@@ -112,3 +112,17 @@ fn deflation_at_most_doubles_the_cost_of_a_very_slow_disk() {
         "p99={p99} deflated_p99={deflated_p99}"
     );
 }
+
+/// Without hostile leaders, the p99 beside this disk is 7 to 12 s.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_hostile_leaders_add_no_long_stall_beside_a_very_slow_disk() {
+    let measure_p99 = |seed| {
+        let kind = FaultKind::SlowDisk { sync_ms: 1_000 };
+        let report = run_without_violation(&create_scenario("deflate-delays", seed, Some(kind)));
+        report.latency_ms.get_percentiles().p99
+    };
+    let p99s_ms = [1, 2, 3, 4].map(measure_p99);
+    println!("p99s_ms={p99s_ms:?}");
+    assert!(p99s_ms.iter().all(|p99| *p99 < 15_000.0), "known issue");
+}

@@ -193,6 +193,24 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_direct_link_that_only_trickles_is_delayed() {
+        let (mut monitor, start) = (
+            PathMonitor::new(Route::Direct, Channel::Control),
+            Instant::now(),
+        );
+        for index in 0..120 {
+            let now = start + CHECK_INTERVAL * index;
+            monitor.record_send();
+            // A few bytes arrive before each check, and no echo does.
+            monitor.record_read();
+            monitor.update_status(now, None, DELAY_BOUND);
+            monitor.poll_signal(now);
+        }
+        assert!(!monitor.is_neighbor(), "known issue");
+    }
+
+    #[test]
     fn relayed_link_is_delayed_by_slow_or_missing_echoes_even_while_data_arrives() {
         for (round_trips_ms, expected) in [
             ([190; 8], false),
