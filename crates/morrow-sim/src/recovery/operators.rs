@@ -159,6 +159,21 @@ impl Cluster {
                 .restores_archives
                 .then(|| self.setup.keys.identities[index].clone());
             let report = self.run_command(index, |node, verifier, now_ms| {
+                // The operator follows the error of a disk that has missed the previous generation.
+                if let Err(RecoveryError::UnacceptedGeneration { voted_height, .. }) =
+                    open_validator(node, verifier)
+                {
+                    let (disk, height) = (node.disk.clone(), Some(voted_height));
+                    StoppedValidator::accept_genesis_file(
+                        disk,
+                        &node.genesis,
+                        verifier,
+                        node.member,
+                        height,
+                    )?;
+                    let address = node.member.to_address();
+                    enter_generation(node.disk.clone(), &node.genesis, verifier, address)?;
+                }
                 if let Some(key) = &key {
                     restore_archived_blocks(node, verifier, key)?;
                 }
