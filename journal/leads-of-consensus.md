@@ -32,7 +32,7 @@ Models noted these while they tested release 0.5.0. Another model then tried the
 |---|---|
 | A leader discards a lane order without being listed | Refuted. Every nullified turn fails since the list is agreed, and the quorum - f validators whose votes revealed the seed accuse it. `leader_that_discards_its_block_after_learning_the_seed_is_listed` shows that. |
 | Previews delay the inclusion check beyond 3.4Δ | Not reproduced. Nine simulations of `skew-confirmations` at 150 validators, on links of 0.85Δ and 0.92Δ, had no violation. Two of them had an inclusion age of only 2.6Δ, so that attack is not sharp at this size. By calculation, links of constant delay d need 3d + 0.4Δ, which the bound covers. Delays that swing between 0 and over 0.75Δ could cause one refusal between two finalizations. |
-| Two overloaded simulations failed an unnamed check | OVERLOAD |
+| Two overloaded simulations failed an unnamed check | Not reproduced. Two simulations of 150 validators with the earlier coding rule, that budget and transfers of ten times the size failed no check. One was overloaded, with a p99 of 17 s and one slow worker for each validator, in place of the original's patch for CPU costs. The original check remains unknown. |
 | A validator beyond the retention period waits for 16 refusals | By calculation, their backoff adds 2.3 s with four validators, and less in larger networks. It stays, because a jump skips the check that the next block extends the log. |
 | A joiner is not whole beside a member that stalls downloads | By reading, that is the rule: old blocks count as pruned only once every peer has refused them. The validator is in service once a quorum lacks them. |
 

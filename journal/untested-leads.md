@@ -5,7 +5,7 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 | Area | Suspicion |
 |---|---|
 | Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. The unit's `PrivateDevices` may hide a TPM from the sealing command. |
-| Recovery | In a move without a flag after an earlier recovery, a finalization without a receipt that at most f validators hold may lack witnesses, so that its holders exit. A validator that lags beyond the retention period needs 16 refusals before it skips, which may explain one stall of 5.3 s of a bare quorum. |
+| Recovery | In a move without a flag after an earlier recovery, a finalization without a receipt that at most f validators hold may lack witnesses, so that its holders exit. |
 | Clients | With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
 | Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. |
 | Latency | On an overloaded machine, builds without link-time optimization had up to five times the median of 0.3.0. On an idle one, equal builds were equal. |

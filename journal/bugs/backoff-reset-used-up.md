@@ -8,4 +8,6 @@ The model that wrote [the backoff](../backoff.md#the-return-of-a-peer) found it.
 
 **What remains.** A hostile return and an honest one are the same input. If the hostile one comes a few seconds before the honest one, the timeouts grow to their limit once, and one turn of up to 6 s fails before the reset. A peer whose absence began after the latest reset waits for the minute, as before.
 
+**Cost.** Beside a sync of 1 s, `deflate-flapping` had the same p99 before and after the fix in four simulated seeds.
+
 **Test.** `hostile_return_before_a_partition_heals_does_not_delay_the_recovery`, which was an expected failure.
