@@ -21,6 +21,7 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | A refusal's next height ignores the archive. | [Fixed](bugs/next-height-skips-archived-blocks.md) |
 | `prepare` restores only the latest handovers. | [Fixed](bugs/restore-omits-earlier-handovers.md) |
 | An archive with a withdrawn tail cannot be imported. | [Fixed](bugs/import-refuses-archive-with-withdrawn-tail.md) |
+| A validator that lags beyond the retention period stalls. | [Fixed](bugs/lagging-beyond-retention-stalls.md) |
 | A cut in `dkg card` leaves no `origin`. | [Fixed](bugs/interrupted-card-lacks-origin.md). Its test was not run without the fix. |
 | A restored data directory with `documents/` stays readable by all. | That name no longer marks the directory as shared. |
 | `propose --allow-history-loss` needs `--remove`, although an error recommends it without. | It no longer does. |

@@ -27,6 +27,9 @@ const MAX_BACKFILL_COUNT: usize = 12;
 const REFUSED_ATTEMPT_COUNT: u32 = 4;
 /// After this many refusals of the next block, peers are taken to have pruned it.
 const MAX_FORWARD_ATTEMPTS: u32 = 16;
+/// A block before the duplicate window can be pruned, so this many refusals for each peer suffice.
+/// The backoff between rounds would otherwise take seconds in a small network.
+const PRUNED_ATTEMPTS_PER_PEER: u32 = 2;
 
 /// In resend periods, the time without a durable block after which a validator that sequences downloads.
 const SEQUENCING_TIMEOUT_PERIODS: u32 = 3;
@@ -107,11 +110,12 @@ impl Log {
             (parameters.transfer_lifetime_ms + MAX_ID_LEAD_MS) / parameters.block_interval_ms;
         let mut target = self.sync.network_height.minus(MAX_PENDING_BLOCKS);
         let awaited = self.get_jump_height();
-        let is_refused = self
-            .sync
-            .downloads
-            .get_failure_count(awaited.unwrap_or(next_height))
-            >= MAX_FORWARD_ATTEMPTS;
+        let (downloads, peer_count) = (&self.sync.downloads, io.network.validator_count as u32 - 1);
+        let is_pruned = awaited.is_none()
+            && downloads.count_failed_answers(next_height) >= PRUNED_ATTEMPTS_PER_PEER * peer_count
+            && self.sync.network_height > next_height.plus(window_length);
+        let is_refused = is_pruned
+            || downloads.get_failure_count(awaited.unwrap_or(next_height)) >= MAX_FORWARD_ATTEMPTS;
         if is_refused {
             // Peers with a short retention period may hold fewer than `MAX_PENDING_BLOCKS`.
             target = (target.max(self.sync.get_honest_peer_height(io))).min(self.sync.max_height);

@@ -234,6 +234,14 @@ fn run_with_refusals(
     cluster: &mut Cluster,
     get_held_height: impl Fn(usize, u64) -> Option<u64> + Copy + 'static,
 ) {
+    refuse_blocks_for(cluster, 20_000, get_held_height);
+}
+
+fn refuse_blocks_for(
+    cluster: &mut Cluster,
+    milliseconds: u64,
+    get_held_height: impl Fn(usize, u64) -> Option<u64> + Copy + 'static,
+) {
     let to_refusal = move |from, message: &Message| {
         let Message::BlockChunk(chunk) = message else {
             return None;
@@ -247,7 +255,7 @@ fn run_with_refusals(
         })
     };
     cluster.set_filter(move |from, _, message| to_refusal(from, message).is_none());
-    for _ in 0..2000 {
+    for _ in 0..milliseconds / 10 {
         cluster.run_for(10);
         for (from, to, message) in std::mem::take(&mut cluster.sent) {
             if let Some(refusal) = to_refusal(from, &message) {
@@ -265,6 +273,21 @@ fn get_block_counts(cluster: &Cluster, index: usize) -> [u64; 3] {
         status.unavailable_block_count,
         status.pruned_block_count,
     ]
+}
+
+#[test]
+fn needed_validator_that_lags_beyond_the_retention_period_skips_within_two_seconds() {
+    let mut cluster = start_with_long_history(4);
+    cluster.cut_power(0);
+    cluster.run_for(150_000);
+    let Height(height) = cluster.get_status(1).durable_height;
+    cluster.cut_power(3);
+    cluster.start(0);
+    cluster.sent.clear();
+    refuse_blocks_for(&mut cluster, 2_000, move |from, it| {
+        (from > 0 && it < height - 100).then_some(0)
+    });
+    assert!(cluster.get_status(0).durable_height >= Height(height));
 }
 
 #[test]
