@@ -42,3 +42,13 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Area | Lead |
 |---|---|
 | Proxies | A local user could bind HAProxy's abstract socket before it starts. |
+| Proxies | HAProxy lacks `abortonclose`, so a request that the hub has abandoned may pay later. |
+| Sink | PostgreSQL's errors 25P03 and of class 58 end it. |
+| Links | 49 validators with 6 attackers made 7 blocks in 520 s on four overloaded cores, amid 22,000 replaced connections. Seen once. |
+| Archive | After a restart while its store gave faulty answers, a validator said `pruned` for archived blocks. Seen once. |
+| Archive | A start on a full volume still uploads to an empty store, and so does an unpruned observer. A clock that is far behind lifts that hold. |
+| Recovery | Unordered batches that a start could not read do not return, which could understate its voted height. |
+| Payments | A second successor with an earlier cutover is never announced. |
+| Payments | A backup that `cp` restores in place, and a copied state file of 0.5.0, do not wait as copies. |
+| Keys | A joiner logged an error of its backup once, without a known cause. |
+| Simulator | Its guard committee has size 8 by default, and that of a new network 62. |

@@ -338,13 +338,20 @@ fn validator_replaces_a_card_whose_secret_it_has_lost() {
     network.run_script("rm -r validator-1/cards");
     network.start_validators(1..2);
     network.publish_change(0, "--refresh");
-    network.wait_until_safe_to_stop(1);
+    wait_until("that one request has caused a new card", || {
+        network.get_path(1, "cards").exists()
+    });
 
-    let digest = network.publish_change(0, "--refresh");
-    let output = network.run_client(&format!(
-        "reconfigure approve --directory . --digest {digest} --config validator-1/config.toml"
-    ));
-    assert!(output.status.success(), "{output:?}");
+    // The validator stores the card's secrets before it publishes the card.
+    wait_until("a proposal has the new card", || {
+        let digest = network.publish_change(0, "--refresh");
+        let output = network.run_client(&format!(
+            "reconfigure approve --directory . --digest {digest} --config validator-1/config.toml"
+        ));
+        let is_card_old = String::from_utf8_lossy(&output.stderr).contains("lack the secret");
+        assert!(output.status.success() || is_card_old, "{output:?}");
+        output.status.success()
+    });
 }
 
 #[test]
