@@ -172,6 +172,12 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Three test profiles](test-profiles.md)
 - [Leads from the fixes of 0.4.0](untested-leads.md)
 - [Leads about the clients](leads-of-clients.md)
+- [Leads about consensus](leads-of-consensus.md)
+- [Leads about payments](leads-of-payments.md)
+- [Leads about recoveries](leads-of-recoveries.md)
+- [Leads about archives and keys](leads-of-stores.md)
+- [Every attack on 49 processes](attacks-on-49-processes.md)
+- [Process tests that had been eased](eased-process-tests.md)
 
 ## Measurements
 

@@ -52,3 +52,4 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Payments | A backup that `cp` restores in place, and a copied state file of 0.5.0, do not wait as copies. |
 | Keys | A joiner logged an error of its backup once, without a known cause. |
 | Simulator | Its guard committee has size 8 by default, and that of a new network 62. |
+| Links | An address that leads to the dialer itself gets no backoff. |

@@ -4,4 +4,4 @@
 
 **Cause.** The test waited for `/safez`, which says nothing about cards.
 
-**Fix.** It waits until one request has made the validator write a card, and then until a proposal has that card. Any other refusal still fails it.
+**Fix.** It waits until another validator holds the new card, and then proposes once. My first version repeated the proposal, and a model that reviewed it saw that each repeat was another request.

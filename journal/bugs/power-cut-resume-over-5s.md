@@ -21,6 +21,7 @@ On 150 machines, receipts stopped for 10 and 12 s at a power cut of all validato
 With 16, the first view failed in every cut before the fix, and in none after it. With 49, each process needed 0.2 to 0.4 s of CPU time until it voted, so the shared cores set the time, and the first view still failed.
 
 With 150 processes, Δ = 500 ms and two cuts each, that took 17 and 19 s before the fix and 20 and 41 s after it, on saturated cores. A process had used 0.9 to 1.0 s of CPU time when it voted, 0.4 s of it on the thread of the handshakes. That is 18 s for all of them on eight cores, and the median voted after 12 to 21 s.
-So those runs show only that a start costs about a second of CPU time. Whether 150 machines now resume within 5 s was not measured, and neither was a start with a full duplicate window.
+So those runs show only that a start costs about a second of CPU time. On 22 otherwise idle cores, with a release build, default settings and no load, three cuts took 0.8 to 1.4 s with 49 processes, and 6.6 to 9.2 s with 150. One second of CPU time for each of 150 is 6.8 s there.
+Whether 150 machines now resume within 5 s was not measured, and neither was a start with a full duplicate window.
 
 **Tests.** `message_from_before_the_first_link_arrives_first` and `replays_are_limited_by_kind_size_count_and_time`.

@@ -75,3 +75,19 @@ fn known_issue_vote_of_a_leader_does_not_wait_behind_a_large_proposal() {
     assert_only_check_fails(&report, Check::VoteQueued);
     assert!(report.violations.is_empty(), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_paused_validator_on_a_slow_link_falls_no_further_behind() {
+    let mut scenario =
+        Scenario::from_toml(include_str!("known_issues/paused-slow-link.toml")).unwrap();
+    let lags_ms = [1, 2, 3, 4].map(|seed| {
+        scenario.seed = seed;
+        let report = run(&scenario).unwrap();
+        assert!(report.violations.is_empty(), "{:?}", report.violations);
+        report.service.max_durable_lag_ms
+    });
+    assert!(lags_ms.iter().all(|it| *it < 20_000.0), "{lags_ms:?}");
+    // The pause takes 5 s.
+    assert!(lags_ms.iter().all(|it| *it < 8_000.0), "known issue");
+}

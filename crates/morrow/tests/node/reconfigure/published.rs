@@ -292,10 +292,21 @@ fn skipped_member_repeats_its_failed_backup_after_the_handover() {
 
 #[test]
 fn member_that_has_lost_its_key_files_receives_a_share_like_a_joiner() {
+    replace_lost_keys("validator.key");
+}
+
+#[test]
+fn member_that_has_lost_its_id_files_too_receives_a_share_like_a_joiner() {
+    replace_lost_keys("validator.key directory-id-* vote-serial-*");
+}
+
+fn replace_lost_keys(lost_files: &str) {
     let mut network = TestNetwork::start(&[]);
     network.pay_transfers();
+    network.wait_for_metric(3, "morrow_voting", 1.0);
+    network.wait_for_more_blocks(3, 3);
     network.stop_validator(3, Signal::TERM);
-    network.run_script("cd validator-3; rm -f validator.key directory-id-* vote-serial-*");
+    network.run_script(&format!("cd validator-3; rm {lost_files}"));
     let text = network.run_members(
         3..4,
         "card --directory . --member 3 --new-identity --output 3.json",
@@ -338,20 +349,20 @@ fn validator_replaces_a_card_whose_secret_it_has_lost() {
     network.run_script("rm -r validator-1/cards");
     network.start_validators(1..2);
     network.publish_change(0, "--refresh");
-    wait_until("that one request has caused a new card", || {
-        network.get_path(1, "cards").exists()
+    // The name of a card's secret has the public key, and so has the document of the card.
+    let script = "for key in $(ls -R validator-1/cards | grep -oE '[0-9a-f]{32,}'); do
+        cat validator-0/data/documents/* | od -An -v -tx1 | tr -d ' \\n' | grep -o $key; done";
+    wait_until("validator 0 has the new card", || {
+        !network
+            .run_script(&format!("({script}) || true"))
+            .is_empty()
     });
 
-    // The validator stores the card's secrets before it publishes the card.
-    wait_until("a proposal has the new card", || {
-        let digest = network.publish_change(0, "--refresh");
-        let output = network.run_client(&format!(
-            "reconfigure approve --directory . --digest {digest} --config validator-1/config.toml"
-        ));
-        let is_card_old = String::from_utf8_lossy(&output.stderr).contains("lack the secret");
-        assert!(output.status.success() || is_card_old, "{output:?}");
-        output.status.success()
-    });
+    let digest = network.publish_change(0, "--refresh");
+    let output = network.run_client(&format!(
+        "reconfigure approve --directory . --digest {digest} --config validator-1/config.toml"
+    ));
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]
