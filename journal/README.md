@@ -176,6 +176,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Leads about payments](leads-of-payments.md)
 - [Leads about recoveries](leads-of-recoveries.md)
 - [Leads about archives and keys](leads-of-stores.md)
+- [Contradictions about the core and operations](contradictions-of-operations.md)
 - [Every attack on 49 processes](attacks-on-49-processes.md)
 - [Process tests that had been eased](eased-process-tests.md)
 

@@ -47,3 +47,5 @@ An old receipt is refused if at most f listed nodes answer and none of them is r
 `abandoned_receipt_replaces_no_listed_transfer`, `abandoned_receipt_is_refused_in_a_page_of_the_current_branch` and `listing_needs_no_request_per_receipt` in `crates/morrow-client/tests/client/branches.rs`.
 `known_issue_only_listed_node_cannot_replay_an_abandoned_receipt` is expected to fail. It has no fix: such a node can give exactly the answers of an honest one in a network that halted before the recovery.
 The other remaining cases have no test.
+
+**Later.** [Generations](../generations.md) replaced these rules. The expected failure now passes, as `only_listed_node_cannot_replay_an_abandoned_receipt`.

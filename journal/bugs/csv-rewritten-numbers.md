@@ -36,3 +36,5 @@ against 8.0, 9.5 and 6.9 s, and 35 MiB. A `reconcile` that converted the file of
 `rewriting_is_refused_in_both_directions_and_after_a_restore`. It fails with the fix switched off.
 `ordinary_references_are_paid_in_one_file_or_in_several` guards the other side.
 `known_issue_rewriting_that_looks_like_a_new_reference_is_refused` is expected to fail. Each of its pairs is also an ordinary series, so no rule can refuse only the rewriting.
+
+**Later.** [One exact rule for files](../file-creation-time.md) replaced these rules and their tests.

@@ -38,7 +38,7 @@ For the equal heights, a fingerprint in each tombstone fails because the block i
 A certified list of outages is bounded, and misses a short one. Index files already hold the timestamps, so they are copied when such a file is deleted.
 
 The timestamps are not transferred to a wiped validator, and release 0.3.0 kept none. If fewer than f + 1 members have one, the sender index decides as before.
-**That case is open.** Two fixes were considered and not built:
+[Wipes](#after-wipes) were fixed later. Two other fixes were considered at first:
 
 | Option | Verdict |
 |---|---|

@@ -11,7 +11,9 @@ A promise was repeated on several pages, and a change or a newly found exception
 A page was corrected only where it was out of date, or where its promise is impossible. Where the system could keep the stronger promise, the page keeps it and the item is open.
 Adding each exception to each page would have ended every contradiction, but would have turned bugs into documented behavior.
 
-### Open
+### Open at that time
+
+[A later comparison](../contradictions-of-operations.md) has their current state.
 
 | Item | State |
 |---|---|

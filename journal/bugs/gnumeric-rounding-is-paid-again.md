@@ -23,3 +23,5 @@ That is a case of `known_issue_rewriting_that_looks_like_a_new_reference_is_refu
 ## Test
 
 `rare_rewritings_of_libreoffice_are_refused`.
+
+**Later.** [One exact rule for files](../file-creation-time.md) replaced these rules and their tests.

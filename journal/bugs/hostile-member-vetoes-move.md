@@ -1,6 +1,6 @@
 # One hostile member keeps moved validators from resuming
 
-Found by a model that tested moves on real processes. No data is lost. **This bug is open**, because every rule that ends the wait can abandon acknowledged blocks.
+Found by a model that tested moves on real processes. No data is lost. It stayed open at first, because every rule that ends the wait can abandon acknowledged blocks.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An interrupted file can be refused when it is resumed
 
-Found by a model that tested the clients and connectors. No release had this bug, and **it is open.**
+Found by a model that tested the clients and connectors. No release had this bug, and it stayed open at first.
 A file had equal payments with the references `01/02/2027` and `02/01/2027`. `submit` was killed between them, and the same command then refused the file. Two notations in one file have the same effect.
 
 ## Cause
@@ -20,3 +20,5 @@ The refusal pays nothing and names `--allow-repeat`, with which the file complet
 ## Test
 
 `known_issue_interrupted_file_with_swapped_dates_resumes` is expected to fail.
+
+**Later.** [One exact rule for files](../file-creation-time.md) replaced these rules and their tests.

@@ -1,7 +1,7 @@
 # A finalization during a recovery halts the network
 
 Found by a model that tested moves on real processes. Two of four validators were moved in the middle of a view, while the disk of a third was stalled.
-They voted for a recovery. The disk then released a finalize vote before the fourth had joined, and no block became durable again. No data is lost. **This bug is open.**
+They voted for a recovery. The disk then released a finalize vote before the fourth had joined, and no block became durable again. No data is lost. It stayed open at first.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A rebuilt manifest can omit valid blocks
 
-Found by a model that tested the [fix for rebuilt manifests](manifest-rebuild-restores-abandoned-blocks.md), which caused it. **This bug is open.**
+Found by a model that tested the [fix for rebuilt manifests](manifest-rebuild-restores-abandoned-blocks.md), which caused it. It stayed open at first.
 One backup was restored twice. A validator held the longer branch of the first restore, started under read errors, stored the valid branch, and lost `manifest` while below its former height.
 `archive export` then called a valid block missing. The validator exits with or without that fix, its peers keep the blocks, and by reading no bytes are deleted.
 

@@ -1,4 +1,4 @@
-# A rebuild of the manifest restored abandoned blocks (partly open)
+# A rebuild of the manifest restored abandoned blocks
 
 A model that tested the operator's tools found it. A validator was down during a declared recovery that abandoned its blocks, and its peers pruned past
 them. It started while reads of its segment failed, and caught up. After the deletion of `manifest`, which the manual advised, `receipt` with only
@@ -13,7 +13,7 @@ That covers `open_reader` too. It deletes nothing.
 
 **Cost.** One comparison for each replayed block, and no further read.
 
-**Open.** If the new branch is still lower than the abandoned one, the highest block is itself abandoned, and the rebuild restores it. That was shown only
+**What stayed open.** If the new branch is still lower than the abandoned one, the highest block is itself abandoned, and the rebuild restores it. That was shown only
 on the simulated disk. Choosing another block as the reference would lower the height from which a validator starts, which was too risky without a review.
 By reading, the check also misses evicted branches, [unrecorded forks](dropped-block-of-unrecorded-fork-returns.md), and an old manifest from a backup.
 

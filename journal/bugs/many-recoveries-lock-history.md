@@ -22,7 +22,7 @@ Each recovery also skips 2^31 of an epoch's 2^36 views, and moves could use all 
 A longer list only moves the limit. Leaving moves out of the list is unsound, because a restore of old, cleanly stopped copies has the same bytes as a move.
 An observer reads forward, so links alone would let it follow an abandoned branch to its end.
 
-## What stays open
+## What stayed open
 
 By reading: after more than 16 recoveries, a validator whose log ends in an evicted branch counts as abandoned, and `observe --import` refuses such a branch below stored blocks that have evicted it.
 
@@ -34,3 +34,5 @@ An observer's first survey fetches one more chunk from its sources for every 14 
 
 `restored_history_separates_every_old_branch_from_its_abandoned_blocks` in `crates/morrow-types/src/branch.rs`.
 `backfill_takes_only_the_linked_blocks_of_evicted_branches` and `moves_leave_the_last_recoveries_of_an_epoch_to_the_flag` in `crates/morrow-core/tests/scripted/recovery.rs`.
+
+**Later.** [Generations](../generations.md) removed the cause, and replaced the tests named here.

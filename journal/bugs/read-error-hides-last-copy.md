@@ -14,6 +14,6 @@ do not link to the block below them, and waits for the repair of a damaged succe
 
 **Cost.** An optional value at the end of the manifest, within format version 4. Each check reads up to 7 further heads for a gap with dropped blocks.
 Blocks [after the last manifest](read-error-hides-unindexed-blocks.md) are not covered. Blocks of [an unrecorded fork](dropped-block-of-unrecorded-fork-returns.md) can return.
-A model that tested this fix saw that `morrow_peer_pruned_blocks` still counts blocks after they were taken back (3 of 3 runs). That is open.
+A model that tested this fix saw that `morrow_peer_pruned_blocks` still counts blocks after they were taken back (3 of 3 runs). [Fixed later](returned-blocks-count-as-pruned.md).
 
 **Tests.** The four `read_errors::*_below_a_gap`.

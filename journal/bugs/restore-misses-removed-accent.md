@@ -1,6 +1,6 @@
 # After a restore, a reference without its accents was paid again
 
-Found by a model that tested a bank's daily use. **It is narrowed, and open for references with many accents.**
+Found by a model that tested a bank's daily use. It was narrowed, and at first stayed open for references with many accents.
 `Müller-1001` was paid, the state file was restored from an earlier backup, and the file came back with `Muller-1001`. That was paid too.
 
 ## Cause
@@ -22,7 +22,7 @@ A form takes its letters from one of 21 alphabets. Each alphabet gets 256 forms,
 | Hash the reference without its accents | Ids would differ from those of released versions, which then pay again. |
 | Put that hash into the signature's nonce | Release 0.3.0 would take the payment for another spelling, and pay again. It does nothing for earlier payments. |
 
-## What stays open
+## What stayed open
 
 The id and the nonce are pseudorandom functions of the accented text, and nothing else in a transfer depends on the reference. So a client learns only whether a text that it guesses is the paid one.
 If it has not guessed the original, it cannot tell this log from one with an unrelated equal payment, and must pay in both or refuse in both. A reference with k letters that can have an accent has at least 2^k forms.
@@ -39,3 +39,5 @@ Without such a payment it took 0.01 to 0.04 ms. Rows are searched in parallel.
 
 `reference_without_its_accents_is_refused_after_a_restore`, `original_is_found_after_more_than_one_page_of_equal_payments`, and on real processes `reference_without_its_quote_or_accents_is_refused_after_a_restore`.
 `known_issue_reference_without_many_accents_is_refused_after_a_restore` is expected to fail.
+
+**Later.** [One exact rule for files](../file-creation-time.md) replaced these rules and their tests.

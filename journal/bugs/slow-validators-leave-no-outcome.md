@@ -65,3 +65,5 @@ A hostile validator can send `SequencingLate` falsely. That causes refusals only
 `slow-validators.toml` and `overload_of_slow_processors_gives_every_transfer_an_outcome` in `morrow-sim`. `overload_is_shed_although_the_excess_is_always_in_flight` and
 `overload_that_ends_in_a_short_stall_leaves_no_backlog` in `morrow-client`; Python has the second too.
 `known_issue_overload_of_slow_links_delays_some_receipts` and `known_issue_slowest_processor_is_still_behind_after_an_overload` are expected to fail.
+
+**Later.** A flow controller replaced the window. The first of those tests is now `known_issue_overload_of_slow_links_keeps_the_p99_under_three_seconds`.

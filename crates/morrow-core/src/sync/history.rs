@@ -117,12 +117,12 @@ impl History {
         self.count_missing(network) == self.count_unavailable(network)
     }
 
-    /// Leaves out the heights that the archive has.
+    /// Leaves out the heights that the archive has, and those that storage has taken back.
     pub fn get_pruned_count(&self, network: &Network) -> u64 {
         let mut heights = self.pruned.clone();
         heights.extend(self.iter_left_to_archive(network).cloned());
-        for archived in (self.inventory.archive.iter()).flat_map(|it| it.heights.to_range_set()) {
-            heights.remove(archived.start..=archived.end - 1);
+        for stored in self.inventory.list_stored_heights().to_range_set() {
+            heights.remove(stored.start..=stored.end - 1);
         }
         heights.iter().map(count_heights).sum()
     }
@@ -321,6 +321,18 @@ mod tests {
         assert_eq!(history.get_pruned_count(&create_network()), 9);
         history.expire_through(Height(7), &RangeInclusiveSet::new());
         assert_eq!(history.get_pruned_count(&create_network()), 2);
+    }
+
+    #[test]
+    fn blocks_that_storage_takes_back_no_longer_count_as_pruned_by_peers() {
+        let mut history = History::default();
+        history.add_missing(Height(1)..=Height(9));
+        history.record_held_height(ValidatorIndex(1), Height(9), Height(0));
+        history.record_refusals(Height(9), 1);
+        history.abandon_refused(1);
+        Arc::make_mut(&mut history.inventory).blocks =
+            RangeList::from_ascending([1..7, 10..u64::MAX].into_iter());
+        assert_eq!(history.get_pruned_count(&create_network()), 3);
     }
 
     #[test]
