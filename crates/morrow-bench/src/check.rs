@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Fingerprint;
 use crate::load::Shard;
 
-/// The consecutive heights that belong to one shard. Each such range opens a stream.
+/// The consecutive heights that belong to one of several shards.
 const RANGE_BLOCK_COUNT: u64 = 4;
 const READ_BYTES: u64 = 16 << 20;
 
@@ -114,12 +114,9 @@ impl Checker {
         create_follower: impl Fn(FollowConfig) -> Follower,
     ) -> Result<()> {
         let last_height = durable_height.0.max(self.last_receipt_height);
-        for height in (1..=last_height).step_by(RANGE_BLOCK_COUNT as usize) {
-            if !self.is_in_shard(height) {
-                continue;
-            }
+        for (height, to_height) in self.list_ranges(last_height) {
             let config = FollowConfig {
-                to_height: Some(Height(last_height.min(height + RANGE_BLOCK_COUNT - 1))),
+                to_height: Some(Height(to_height)),
                 ..FollowConfig::new(Height(height))
             };
             let mut follower = create_follower(config);
@@ -140,6 +137,18 @@ impl Checker {
             }
             None => Ok(()),
         }
+    }
+
+    /// Returns the first and last height of each stream. Opening one takes several round trips.
+    fn list_ranges(&self, last_height: u64) -> Vec<(u64, u64)> {
+        let block_count = match self.shard.count {
+            1 => last_height.max(1),
+            _ => RANGE_BLOCK_COUNT,
+        };
+        ((1..=last_height).step_by(block_count as usize))
+            .filter(|height| self.is_in_shard(*height))
+            .map(|height| (height, last_height.min(height + block_count - 1)))
+            .collect()
     }
 
     fn is_in_shard(&self, height: u64) -> bool {
@@ -168,5 +177,20 @@ impl Checker {
         self.log += total;
         self.blocks.insert(height.0, total);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_shard_reads_the_log_in_one_stream() {
+        let list_ranges = |index, count, last_height| {
+            Checker::new(Shard { index, count }, None).list_ranges(last_height)
+        };
+        assert_eq!(list_ranges(0, 1, 1800), [(1, 1800)]);
+        assert_eq!(list_ranges(0, 1, 0), []);
+        assert_eq!(list_ranges(1, 2, 14), [(5, 8), (13, 14)]);
     }
 }

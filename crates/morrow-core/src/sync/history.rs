@@ -3,16 +3,22 @@
 //! A missing range is fetched downward. A peer that refuses its last block names the highest lower
 //! block that it holds, which is fetched once a quorum lacks the last one, and splits the range. A
 //! peer's store can have any gaps, so only such an answer shows that the peer lacks a whole range.
+//!
+//! A peer also refuses a block that it cannot read, so pruned heights are requested again if an
+//! inventory lists them. They count as pruned until they arrive, because that list can be false.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use morrow_types::{Height, Inventory, Network, ValidatorIndex};
 use rangemap::RangeInclusiveSet;
 
 /// A block stays in the fetch list for this many failures in a row, so that its backoff applies.
 const FAILURES_PER_TURN: u32 = 4;
+/// Limits the requests that a false inventory causes.
+const PRUNED_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The highest block that one peer claims, up to the end of a missing range.
 #[derive(Default)]
@@ -58,7 +64,9 @@ pub(crate) struct History {
     unsynced: VecDeque<u64>,
     /// By the last height of a missing range.
     refusals: BTreeMap<u64, Refusals>,
+    /// The heights that every peer has refused. Those that are requested again are also `missing`.
     pruned: RangeInclusiveSet<u64>,
+    pruned_retry_at: Duration,
 }
 
 fn count_heights(range: &RangeInclusive<u64>) -> u64 {
@@ -68,9 +76,15 @@ fn count_heights(range: &RangeInclusive<u64>) -> u64 {
 impl History {
     /// A fetched block counts until it is synced.
     pub fn count_missing(&self, network: &Network) -> u64 {
-        let archived_count: u64 = self.iter_left_to_archive(network).map(count_heights).sum();
-        self.missing.iter().map(count_heights).sum::<u64>() - archived_count
+        self.count_unpruned(self.missing.iter())
+            - self.count_unpruned(self.iter_left_to_archive(network))
             + self.unsynced.len() as u64
+    }
+
+    fn count_unpruned<'a>(&self, ranges: impl Iterator<Item = &'a RangeInclusive<u64>>) -> u64 {
+        (ranges.flat_map(|range| self.pruned.gaps(range)))
+            .map(|range| count_heights(&range))
+            .sum()
     }
 
     fn is_archived(&self, height: u64) -> bool {
@@ -99,7 +113,7 @@ impl History {
 
     pub fn count_unavailable(&self, network: &Network) -> u64 {
         let ranges = (self.iter_unavailable(network)).filter(|it| !self.is_archived(*it.end()));
-        ranges.map(count_heights).sum()
+        self.count_unpruned(ranges)
     }
 
     /// Returns the unavailable and the pruned heights, as ascending ranges that do not touch.
@@ -118,13 +132,35 @@ impl History {
     }
 
     /// Leaves out the heights that the archive has, and those that storage has taken back.
-    pub fn get_pruned_count(&self, network: &Network) -> u64 {
+    fn list_pruned_heights(&self, network: &Network) -> RangeInclusiveSet<u64> {
         let mut heights = self.pruned.clone();
         heights.extend(self.iter_left_to_archive(network).cloned());
         for stored in self.inventory.list_stored_heights().to_range_set() {
             heights.remove(stored.start..=stored.end - 1);
         }
-        heights.iter().map(count_heights).sum()
+        heights
+    }
+
+    pub fn get_pruned_count(&self, network: &Network) -> u64 {
+        (self.list_pruned_heights(network).iter().map(count_heights)).sum()
+    }
+
+    /// Returns whether it is time for [`Self::retry_pruned`].
+    pub(crate) fn poll_pruned_retry(&mut self, now: Duration) -> bool {
+        let is_due = !self.pruned.is_empty() && now >= self.pruned_retry_at;
+        if is_due || self.pruned.is_empty() {
+            self.pruned_retry_at = now + PRUNED_RETRY_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Requests the pruned heights that one of the `peer_inventories` lists.
+    pub(crate) fn retry_pruned(&mut self, network: &Network, peer_inventories: &[Arc<Inventory>]) {
+        let listed = (peer_inventories.iter()).flat_map(|it| it.blocks.to_range_set());
+        let listed = RangeInclusiveSet::from_iter(listed.map(|it| it.start..=it.end - 1));
+        for heights in &self.list_pruned_heights(network) & &listed {
+            self.insert_missing(heights);
+        }
     }
 
     pub fn has_refusals(&self) -> bool {
@@ -138,9 +174,14 @@ impl History {
 
     pub fn add_missing(&mut self, heights: RangeInclusive<Height>) {
         if !heights.is_empty() {
-            self.missing.insert(heights.start().0..=heights.end().0);
-            (self.refusals).retain(|height, _| !self.missing.contains(&(height + 1)));
+            self.pruned.remove(heights.start().0..=heights.end().0);
+            self.insert_missing(heights.start().0..=heights.end().0);
         }
+    }
+
+    fn insert_missing(&mut self, heights: RangeInclusive<u64>) {
+        self.missing.insert(heights);
+        (self.refusals).retain(|height, _| !self.missing.contains(&(height + 1)));
     }
 
     pub(crate) fn is_missing(&self, height: Height) -> bool {
@@ -160,6 +201,7 @@ impl History {
 
     /// Records that the block at `height` is safe once `write_count` data records are synced.
     pub(crate) fn record_write(&mut self, height: Height, write_count: u64) {
+        self.pruned.remove(height.0..=height.0);
         self.remove_missing(height.0..=height.0);
         self.unsynced.push_back(write_count);
     }

@@ -313,6 +313,23 @@ fn history_that_every_peer_has_pruned_does_not_count_as_missing() {
 }
 
 #[test]
+fn refused_history_is_fetched_once_a_peer_that_lists_it_can_read_it() {
+    let mut cluster = start_with_long_history(4);
+    wipe_and_start(&mut cluster, 0);
+    run_with_pruned_history(&mut cluster, 4);
+    cluster.run_until(|cluster| cluster.get_status(0).has_retained_history);
+    // The peers list these blocks, and claim each one that they refuse.
+    for _ in 0..45 {
+        refuse_blocks_for(&mut cluster, 1_000, |_, it| (it <= 40).then_some(it));
+        assert_eq!(get_block_counts(&cluster, 0), [0, 0, 40]);
+    }
+    cluster.set_filter(|_, _, _| true);
+    cluster.run_for(40_000);
+    assert_eq!(get_block_counts(&cluster, 0), [0, 0, 0]);
+    assert!(has_every_block(&cluster, 0, Height(150)));
+}
+
+#[test]
 fn history_that_only_a_stopped_peer_holds_stays_missing_until_it_returns() {
     let mut cluster = start_with_long_history(7);
     cluster.cut_power(6);
