@@ -6,11 +6,19 @@ from typing import Any
 from fake_documents import replace_key, start_generation
 from fake_log import FakeLog, create_receipt
 from generate_vectors import START_MS, Json
+from morrow_client._encoding import encode_list
 
 
 def append_receipt(log: FakeLog) -> Any:
     block = log.append_block([log.create_transfer(len(log.blocks))])
     return json.loads(create_receipt(block, 0).to_json(log.network))
+
+
+def add_invalid_links(handover: str, links: list[bytes]) -> str:
+    """Appends altered copies of the only earlier link and of the handover's own."""
+    altered = [link[:-4] + bytes(4) for link in links]
+    prefix = bytes.fromhex(handover).removesuffix(encode_list(links[:1]))
+    return (prefix + encode_list([links[0], *altered])).hex()
 
 
 def name_fields(names: str, cases: list[tuple[Any, ...]]) -> list[Json]:
@@ -52,6 +60,7 @@ def generate_trust_vectors() -> str:
                 ("next key", [], handovers[0], key_rows[:1]),
                 ("two keys at once", [], handovers[1], key_rows),
                 ("known key", key_rows, handovers[0], key_rows),
+                ("added links", [], add_invalid_links(handovers[1], rekeyed.key_links), key_rows),
                 ("altered link", [], handovers[1][:-8] + "00000000", None),
                 ("second successor of a retired key", key_rows, replace_key(forged).hex(), None),
             ],

@@ -221,7 +221,7 @@ impl Archive {
         for stored in stored_handovers {
             verified.handovers.remove(&stored.get_epoch());
         }
-        let handovers = verified.handovers.into_values();
+        let handovers = (verified.handovers.into_values()).map(Handover::remove_extra_links);
         for handover in handovers.filter(|it| it.certified.header.height.0 < window.end) {
             (storage.data_log).append(&DataRecord::Epoch(EpochRecord::Handover(handover)))?;
         }

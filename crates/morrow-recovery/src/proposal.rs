@@ -154,6 +154,7 @@ fn find_handover(reports: &[&Report], header: &LogHeader) -> Option<Arc<Handover
     (reports.iter().filter_map(|it| it.handover.clone()))
         .filter(|it| it.get_epoch() == header.view.get_epoch())
         .max_by_key(count_votes)
+        .map(Handover::remove_extra_links)
 }
 
 /// No certificate covers the segments, so the reports that end with the block of `kept` vote on them.

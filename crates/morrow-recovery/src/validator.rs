@@ -201,6 +201,11 @@ impl<'a> StoppedValidator<'a> {
         now_ms: u64,
     ) -> Result<(), RecoveryError> {
         generation.verify_succession(self.genesis, self.verifier)?;
+        // The generation's id covers them, so they could never be removed.
+        let has_extra_links = |it: &Arc<Handover>| it.earlier_links != it.list_earlier_links();
+        if generation.kept_handover.iter().any(has_extra_links) {
+            return Err(GenerationError::InvalidField("kept_handover").into());
+        }
         let end = self.end.ok_or(RecoveryError::NotPrepared)?;
         (generation.find_report(self.member))
             .filter(|report| Some(report.nonce) == end.nonce)

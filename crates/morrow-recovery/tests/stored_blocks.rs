@@ -393,6 +393,43 @@ fn blocks_of_a_later_key_stay_although_every_block_of_a_known_key_is_pruned() {
 }
 
 #[test]
+fn added_key_link_enters_no_generation() {
+    let (mut chain, genesis) = (create_chain(2), deal_genesis().0);
+    let disk = create_disk_with_blocks(&chain);
+    let mut configuration = Configuration::from_genesis(&genesis);
+    configuration.change = configuration.create_change();
+    let mut records = Vec::from_iter(chain.add_handover(configuration));
+    records.push(chain.add_block(INTERVAL_MS));
+    write_records(
+        &mut start_validator(&disk, &genesis, create_small_options()),
+        &records,
+    );
+    let verifier = genesis.create_verifier().unwrap();
+    let mut validator = StoppedValidator::open(disk, &genesis, &verifier, MEMBER).unwrap();
+    let mut report = (validator.prepare(Digest([1; 32]), RECOVERY_MS, Height(0))).unwrap();
+    let expected = report.handover.clone();
+    let handover = std::sync::Arc::make_mut(report.handover.as_mut().unwrap());
+    handover.earlier_links.push(KeyLink {
+        certified: handover.certified,
+        content_digest: Digest::ZERO,
+        group_key: handover.configuration.threshold.get_group_key(),
+    });
+    let reports = [0, 1, 2].map(|id| {
+        let mut report = report.clone();
+        report.summary.member = MemberId(id);
+        report
+    });
+    let options = ProposalOptions::default();
+    let mut generation =
+        propose_generation(&genesis, &verifier, &reports, &options, RECOVERY_MS).unwrap();
+    assert_eq!(generation.kept_handover, expected);
+    (validator.check_proposal(&generation, Consent::default(), RECOVERY_MS)).unwrap();
+    generation.kept_handover = report.handover;
+    let result = validator.check_proposal(&generation, Consent::default(), RECOVERY_MS);
+    assert!(result.unwrap_err().to_string().contains("kept_handover"));
+}
+
+#[test]
 fn generation_without_a_block_has_no_segments() {
     let (disk, genesis) = (MemoryDisk::new(), deal_genesis().0);
     let mut generation = propose_from_disk(&disk, RECOVERY_MS);

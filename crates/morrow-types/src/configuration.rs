@@ -232,6 +232,13 @@ impl Handover {
         links
     }
 
+    /// Drops the links that no verification covers. Call it before another party's handover is stored
+    /// or served, because readers of release 0.5.0 refuse them.
+    pub fn remove_extra_links(mut self: Arc<Self>) -> Arc<Self> {
+        Arc::make_mut(&mut self).earlier_links = self.list_earlier_links();
+        self
+    }
+
     /// Returns [`Self::list_earlier_links`], followed by the handover's own link.
     pub fn list_key_links(&self) -> Vec<KeyLink> {
         let mut links = self.list_earlier_links();

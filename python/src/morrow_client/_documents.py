@@ -209,8 +209,13 @@ def _read_handover(reader: _Reader) -> Handover:
             raise FormatError(f"the handover has {count} links, above {_MAX_LINK_COUNT}")
         for _ in range(count):
             earlier, preimage = reader.read_certified(), reader.read_bytes(32 + 96)
-            digest = hash_value("morrow/v1/key-link", preimage)
-            links.append(_create_link(earlier, digest, preimage[32:]))
+            # No certificate covers the list, so its sender can add a later or a repeated link.
+            height = earlier.header.height
+            if height < certified.header.height and not (
+                links and links[-1].certified.header.height == height
+            ):
+                digest = hash_value("morrow/v1/key-link", preimage)
+                links.append(_create_link(earlier, digest, preimage[32:]))
     links.append(_create_link(certified, configuration.digest, configuration.group_key))
     return Handover(configuration, links)
 

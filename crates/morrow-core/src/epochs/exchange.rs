@@ -194,7 +194,7 @@ impl EpochManager {
                 let verifier = LogVerifier::clone(&verifier);
                 let is_valid = verifier.add_handover(&handover).is_ok()
                     && has_complete_links(&verifier, &handover);
-                ChangeOutcome::Handover(is_valid.then_some(handover))
+                ChangeOutcome::Handover(is_valid.then(|| handover.remove_extra_links()))
             });
         }
     }

@@ -96,6 +96,21 @@ fn latest_handover_proves_every_missed_key() {
 }
 
 #[test]
+fn added_links_are_not_stored() {
+    let mut cluster = start_isolated_member();
+    let expected = create_handover(&cluster, 2);
+    let mut handover = expected.clone();
+    let links = [expected.earlier_links[0], expected.to_key_link().unwrap()];
+    handover.earlier_links.extend(links.map(|link| KeyLink {
+        content_digest: Digest::ZERO,
+        ..link
+    }));
+    assert_eq!(offer_handover(&mut cluster, handover), 2);
+    let storage = &cluster.nodes[0].process.as_ref().unwrap().storage;
+    assert_eq!(storage.reader.read_handovers().unwrap(), [expected.into()]);
+}
+
+#[test]
 fn handover_without_the_link_of_a_known_key_is_not_stored() {
     let mut cluster = start_isolated_member();
     let [first, second] = [1, 2].map(|epoch| create_handover(&cluster, epoch));

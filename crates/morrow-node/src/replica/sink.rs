@@ -55,6 +55,7 @@ impl BlockSink {
 
     /// Syncs `handover`, which the caller has verified and which is not stored yet.
     pub async fn store_handover(&self, handover: Arc<Handover>) {
+        let handover = handover.remove_extra_links();
         let record = DataRecord::Epoch(EpochRecord::Handover(handover.clone()));
         self.push_record(record, BLOCK_OVERHEAD_BYTES).await;
         self.flush().await;
