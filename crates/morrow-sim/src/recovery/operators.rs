@@ -160,9 +160,20 @@ impl Cluster {
                 .then(|| self.setup.keys.identities[index].clone());
             let report = self.run_command(index, |node, verifier, now_ms| {
                 // The operator follows the error of a disk that has missed the previous generation.
-                if let Err(RecoveryError::UnacceptedGeneration { voted_height, .. }) =
-                    open_validator(node, verifier)
+                if let Err(RecoveryError::UnacceptedGeneration {
+                    kept_height,
+                    voted_height,
+                }) = open_validator(node, verifier)
                 {
+                    let blocks =
+                        morrow_storage::open_reader(node.disk.clone(), &node.genesis.to_network())?;
+                    let last_block = blocks.read_header(blocks.get_height())?;
+                    assert!(
+                        last_block.is_none_or(|it| it.header.height <= kept_height
+                            || verifier.verify_certified(&it).is_err()),
+                        "member {} is asked to abandon a block of the current generation",
+                        node.member
+                    );
                     let (disk, height) = (node.disk.clone(), Some(voted_height));
                     StoppedValidator::accept_genesis_file(
                         disk,
