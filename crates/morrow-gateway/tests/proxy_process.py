@@ -14,7 +14,7 @@ from pathlib import Path
 
 from gateway_pair import GatewayPair
 
-from devnet import find_base_port, wait_until
+from devnet import TIMEOUT_S, find_base_port, wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parents[3] / "deploy"
 NGINX_MAIN_CONFIG = """
@@ -34,6 +34,7 @@ class Proxy:
         self.gateways = gateways
         self.directory = gateways.directory
         self.base_port = find_base_port()
+        self.process_id = 0
         self.gateway_url, self.validator_url, self.monitoring_url = (
             f"https://127.0.0.1:{self.base_port + offset}" for offset in range(3)
         )
@@ -62,6 +63,7 @@ class Proxy:
             "192.0.2.11:8400": self.gateways.addresses[0],
             "192.0.2.12:8400": self.gateways.addresses[1],
             "/etc/morrow-proxy": str(self.directory),
+            "unix@/run/": "unix@",
             "user haproxy": "",
         }.items():
             text = text.replace(old, new)
@@ -123,6 +125,7 @@ def start_proxy(program: str, gateways: GatewayPair) -> Iterator[Proxy]:
         proxy.write_config("haproxy.cfg")
         command = ["haproxy", "-db", "-f", "haproxy.cfg"]
     with subprocess.Popen(command, cwd=proxy.directory) as process:
+        proxy.process_id = process.pid
         try:
             wait_until("it listens", lambda: proxy.is_listening() or process.poll() is not None)
             assert process.poll() is None, f"{program} has refused its configuration"
@@ -132,8 +135,11 @@ def start_proxy(program: str, gateways: GatewayPair) -> Iterator[Proxy]:
 
 
 @contextmanager
-def replace_first_gateway(proxy: Proxy, ready_status: int) -> Iterator[list[str]]:
-    """Answers each GET but `/readyz` with 503. Drops each POST, and yields the paths of those."""
+def replace_first_gateway(
+    proxy: Proxy, ready_status: int, drop_event: threading.Event | None = None
+) -> Iterator[list[str]]:
+    """Answers each GET but `/readyz` with 503. Drops each POST, once any `drop_event` is set, and
+    yields the paths of those."""
     request_paths: list[str] = []
 
     class Handler(BaseHTTPRequestHandler):
@@ -148,6 +154,8 @@ def replace_first_gateway(proxy: Proxy, ready_status: int) -> Iterator[list[str]
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
             request_paths.append(self.path)
+            if drop_event:
+                drop_event.wait(TIMEOUT_S)
 
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(*proxy.get_credential_paths("server"))

@@ -2,9 +2,16 @@
 
 import json
 import re
+import socket
+import ssl
 import subprocess
+import threading
+import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from http.client import HTTPSConnection
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -108,6 +115,52 @@ def test_failure_of_a_gateway_is_answered_on_a_reused_connection(proxy: Proxy) -
             for _ in range(2):
                 response = session.post(proxy.gateway_url + "/v1/batches", verify=certificate)
                 assert response.status_code in (401, 502, 503)
+
+
+def test_request_that_the_hub_has_abandoned_is_not_repeated(proxy: Proxy) -> None:
+    context = ssl.create_default_context(cafile=proxy.get_credential_paths("proxy")[0])
+    headers = {"Authorization": f"Bearer {proxy.gateways.token}"}
+    drop_event, amount = threading.Event(), 0
+
+    def is_held_or_paid() -> bool:
+        return bool(request_paths) or len(proxy.gateways.read_transfers()) == amount
+
+    with replace_first_gateway(proxy, 200, drop_event) as request_paths:
+        # HAProxy alternates between the gateways, once it has found the first one ready.
+        while not request_paths:
+            amount += 1
+            with closing(HTTPSConnection("127.0.0.1", proxy.base_port, context=context)) as hub:
+                hub.request("POST", "/v1/payments", json.dumps(create_payment(amount)), headers)
+                wait_until("the request is held or paid", is_held_or_paid)
+        time.sleep(1)
+        drop_event.set()
+        time.sleep(3)
+    assert amount not in [it["amount"] for it in proxy.gateways.read_transfers()]
+
+
+def test_half_closed_request_gets_no_refusal(proxy: Proxy) -> None:
+    context = ssl.create_default_context(cafile=proxy.get_credential_paths("proxy")[0])
+    headers = {"Authorization": f"Bearer {proxy.gateways.token}"}
+    with closing(HTTPSConnection("127.0.0.1", proxy.base_port, context=context)) as hub:
+        hub.request("POST", "/v1/payments", json.dumps(create_payment(1)), headers)
+        # The method of the subclass would also end the decryption of the response.
+        socket.socket.shutdown(hub.sock, socket.SHUT_WR)
+        with suppress(OSError):
+            assert hub.getresponse().status in (200, 502, 503)
+
+
+def test_no_other_local_user_can_bind_an_inner_socket(proxy: Proxy) -> None:
+    """Anybody can bind an abstract socket once a stopping proxy has released it."""
+    links = set()
+    for descriptor in Path(f"/proc/{proxy.process_id}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            links.add(str(descriptor.readlink()))
+    for _, _, _, _, _, _, inode, *name in map(
+        str.split, Path("/proc/net/unix").read_text(errors="replace").splitlines()
+    ):
+        assert f"socket:[{inode}]" not in links or not "".join(name).startswith("@")
+    for path in proxy.directory.glob("*.sock"):
+        assert path.stat().st_mode & 0o077 == 0
 
 
 def test_gateway_that_is_not_ready_gets_no_payment(proxy: Proxy) -> None:
