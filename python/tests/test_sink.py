@@ -284,7 +284,12 @@ def test_wait_for_a_block_is_no_outage_of_the_database(
     devnet: Devnet, postgres: Postgres, tmp_path: Path
 ) -> None:
     timeout_s, log_path = 20, tmp_path / "sink.log"
-    command = [*create_command(devnet.directory, postgres.url), f"--timeout={timeout_s}"]
+    # Removing this link causes the first outage. A restart of the server would count toward
+    # `timeout_s`, and can exceed it on a busy disk.
+    link = postgres.directory / "link"
+    link.symlink_to(postgres.directory)
+    url = f"host={link} port={postgres.port} user=bank dbname=postgres"
+    command = [*create_command(devnet.directory, url), f"--timeout={timeout_s}"]
     for index in (2, 3):
         devnet.kill_validator(index)
     # This sink stores every block, so that the next one has nothing to write.
@@ -292,10 +297,10 @@ def test_wait_for_a_block_is_no_outage_of_the_database(
     with start_process(command):
         wait_until("the sink has its tables", lambda: postgres.run_query(query) == [["t"]])
         time.sleep(3)
-    postgres.crash_server()
+    link.unlink()
     with log_path.open("w") as log, start_process(command, log) as sink:
         wait_until("the first outage begins", lambda: "retrying" in log_path.read_text())
-        postgres.start_server()
+        link.symlink_to(postgres.directory)
         wait_until("the sink has connected", lambda: "following" in log_path.read_text())
         time.sleep(timeout_s)
         postgres.crash_server()
@@ -305,6 +310,48 @@ def test_wait_for_a_block_is_no_outage_of_the_database(
         height = submit_transfers(devnet, [1])
         wait_until("the sink goes on", lambda: sink.poll() == 1 or postgres.get_height() >= height)
         assert sink.poll() is None
+
+
+def test_transient_errors_of_the_server_are_retried(devnet: Devnet, postgres: Postgres) -> None:
+    """These are the timeouts of a paused sink's transaction, and errors of the server's storage."""
+    states = ["25P03", "25P04", "58030", "58P01"]
+    assert run_sink(devnet.directory, postgres.url, 1) == ""
+    # A rollback does not reset a sequence, so each error occurs once.
+    postgres.run_query(
+        f"""CREATE SEQUENCE attempts;
+        CREATE FUNCTION raise_next_error() RETURNS trigger LANGUAGE plpgsql AS $$
+        DECLARE state text := (ARRAY{states})[nextval('attempts')];
+        BEGIN IF state IS NOT NULL THEN RAISE USING ERRCODE = state; END IF; RETURN NULL; END $$;
+        CREATE TRIGGER failure BEFORE UPDATE ON sink_cursor EXECUTE FUNCTION raise_next_error()"""
+    )
+    assert run_sink(devnet.directory, postgres.url, submit_transfers(devnet, [1])) == ""
+    assert int(postgres.run_query("SELECT last_value FROM attempts")[0][0]) > len(states)
+    assert check_rows(devnet, postgres) == 1
+
+
+def test_role_that_may_end_no_session_can_run_the_sink(devnet: Devnet, postgres: Postgres) -> None:
+    postgres.run_query(
+        "CREATE ROLE sink LOGIN; GRANT CREATE ON SCHEMA public TO sink;"
+        "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC"
+    )
+    assert run_sink(devnet.directory, postgres.url.replace("bank@", "sink@"), 1) == ""
+
+
+def test_two_first_sinks_start_under_serializable_isolation(
+    devnet: Devnet, postgres: Postgres
+) -> None:
+    postgres.crash_server()
+    postgres.start_server(
+        "-c max_prepared_transactions=1 -c default_transaction_isolation=serializable"
+    )
+    lock = int.from_bytes(b"morrow")
+    postgres.run_query(f"BEGIN; SELECT pg_advisory_xact_lock({lock}); PREPARE TRANSACTION 'held'")
+    command = [*create_command(devnet.directory, postgres.url), "--to-height=1"]
+    query = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+    with start_process(command) as first, start_process(command) as second:
+        wait_until("both wait for the schema's lock", lambda: postgres.run_query(query) == [["2"]])
+        postgres.run_query("COMMIT PREPARED 'held'")
+        assert (first.wait(TIMEOUT_S), second.wait(TIMEOUT_S)) == (0, 0)
 
 
 def test_tls_verifies_the_server(devnet: Devnet, postgres: Postgres) -> None:

@@ -16,6 +16,11 @@ const SCHEMA_LOCK: i64 = i64::from_be_bytes(*b"\0\0morrow");
 /// Ends the session of another sink that has been silent for 30 s while it holds the cursor, as when it
 /// is paused. PostgreSQL's own timeouts do not interrupt a `COPY` that waits for its client.
 pub async fn terminate_stalled_sinks(transaction: &Transaction<'_>) -> Result<()> {
+    // Without this right, the statement fails even if it selects no session.
+    let query = "SELECT WHERE has_function_privilege('pg_terminate_backend'::regproc, 'EXECUTE')";
+    if transaction.query(query, &[]).await?.is_empty() {
+        return Ok(());
+    }
     let statement =
         "SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_locks USING (pid)
         WHERE relation = 'sink_cursor'::regclass AND mode = 'RowShareLock'

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Config};
+use tokio_postgres::{Client, Config, IsolationLevel, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 /// For a connection's setup, and for data that the server's machine does not acknowledge.
@@ -35,7 +35,7 @@ impl DatabaseConfig {
     pub fn new(url: &str, ca_certificate: Option<&Path>) -> Result<Self> {
         // The library's error can quote a part of the password.
         let mut config: Config = (url.parse().ok()).context(
-            "the database URL is invalid; expected postgresql://USER@HOST:PORT/DATABASE",
+            "the database URL is invalid; expected postgresql://USER@HOST:PORT/DATABASE, with --database-ca-certificate in place of sslrootcert and sslmode=verify-full",
         )?;
         let mut roots = RootCertStore::empty();
         if let Some(path) = ca_certificate {
@@ -98,6 +98,15 @@ impl DatabaseConfig {
     }
 }
 
+/// Overrides the database's default isolation, because each statement that follows a lock must see what
+/// its previous holder has committed.
+pub(crate) async fn start_transaction(client: &mut Client) -> Result<Transaction<'_>> {
+    let builder = client.build_transaction();
+    Ok((builder.isolation_level(IsolationLevel::ReadCommitted))
+        .start()
+        .await?)
+}
+
 fn is_local(config: &Config) -> bool {
     let is_local_host = |host: &Host| match host {
         Host::Tcp(name) => {
@@ -109,15 +118,21 @@ fn is_local(config: &Config) -> bool {
         && config.get_hostaddrs().iter().all(IpAddr::is_loopback)
 }
 
-/// Returns whether `error` is one that a stalled sink, or a restart or failover of the server, causes.
+/// Returns whether `error` is one that a stalled sink, or a restart, failover or storage fault of the
+/// server, causes.
 pub(crate) fn is_outage(error: &anyhow::Error) -> bool {
     let Some(error) = error.downcast_ref::<tokio_postgres::Error>() else {
         return error.is::<tokio::time::error::Elapsed>();
     };
     match error.code() {
-        // The classes are connection exception, rollback, insufficient resources and intervention.
+        // The classes are connection exception, rollback, insufficient resources, intervention and
+        // system error. 25P04 is the `transaction_timeout` of PostgreSQL 17.
         Some(state) => {
-            matches!(state.code().get(..2), Some("08" | "40" | "53" | "57"))
+            matches!(
+                state.code().get(..2),
+                Some("08" | "40" | "53" | "57" | "58")
+            ) || state.code() == "25P04"
+                || *state == SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT
                 || *state == SqlState::READ_ONLY_SQL_TRANSACTION
                 || *state == SqlState::LOCK_NOT_AVAILABLE
         }

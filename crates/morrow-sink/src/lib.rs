@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::cursor::{Cursor, create_tables, terminate_stalled_sinks};
+use crate::database::start_transaction;
 use crate::rows::{RowWriter, delete_restored_rows};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -145,7 +146,7 @@ impl Sink {
 
     /// Returns the stored height.
     async fn prepare_tables(&self, client: &mut Client) -> Result<Height> {
-        let transaction = client.transaction().await?;
+        let transaction = start_transaction(client).await?;
         create_tables(&transaction, &self.verifier).await?;
         terminate_stalled_sinks(&transaction).await?;
         let cursor = Cursor::lock(&transaction, &self.verifier).await?;
@@ -161,7 +162,7 @@ impl Sink {
         mut block: VerifiedBlock,
         blocks: &mut mpsc::Receiver<VerifiedBlock>,
     ) -> Result<(Height, Height)> {
-        let transaction = client.transaction().await?;
+        let transaction = start_transaction(client).await?;
         let mut cursor = Cursor::lock(&transaction, &self.verifier).await?;
         let first_sequence = cursor.get_next_sequence();
         let (mut writer, started_at) = (RowWriter::start(&transaction).await?, Instant::now());
