@@ -364,9 +364,15 @@ record Message(String id, String definition, List<Payment> payments) {
         String expectedCount = Xml.getText(body, "GrpHdr/NbOfTxs");
         require(Long.parseLong(expectedCount) == payments.size(),
                 "NbOfTxs is " + expectedCount + ", but there are " + payments.size() + " CdtTrfTxInf");
-        var expectedTotal = Xml.findText(body, "GrpHdr/TtlIntrBkSttlmAmt").map(BigDecimal::new);
-        require(expectedTotal.orElse(total).compareTo(total) == 0,
-                "TtlIntrBkSttlmAmt differs from the sum " + total);
+        for (String name : List.of("CtrlSum", "TtlIntrBkSttlmAmt")) {
+            var expectedTotal = Xml.findText(body, "GrpHdr/" + name).map(BigDecimal::new);
+            require(expectedTotal.orElse(total).compareTo(total) == 0,
+                    name + " differs from the sum " + total);
+        }
+        Xml.findElement(body, "GrpHdr/TtlIntrBkSttlmAmt").map(it -> it.getAttribute("Ccy"))
+                .ifPresent(code -> require(
+                        payments.stream().allMatch(it -> it.currency().getCurrencyCode().equals(code)),
+                        "TtlIntrBkSttlmAmt has the currency " + code + ", and a transaction another"));
         return new Message(Xml.getText(body, "GrpHdr/MsgId"),
                 namespace.substring(NAMESPACE_PREFIX.length()), payments);
     }

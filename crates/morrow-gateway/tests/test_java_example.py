@@ -137,6 +137,8 @@ def test_invalid_message_pays_none_of_its_transactions(hub: Hub) -> None:
         ("FIToFICstmrCdtTrf", "FIToFICstmrDrctDbt", "FIToFICstmrCdtTrf"),
         ("CdtTrfTxInf", "DrctDbtTxInf", "CdtTrfTxInf"),
         ("<SttlmInf>", total, "differs from the sum 778"),
+        ("<SttlmInf>", "<CtrlSum>777</CtrlSum><SttlmInf>", "CtrlSum differs from the sum 778"),
+        ("<SttlmInf>", total.replace('EUR">1', 'USD">778'), "has the currency USD"),
         (">777<", ">7.777<", "not in minor units"),
         (">777<", ">-777<", "not an amount"),
         (second_uetr, first_uetr, "occurs twice"),
