@@ -132,7 +132,7 @@ async fn monitor_nodes(gateway: &Gateway) {
 async fn monitor_outage(gateway: &Gateway, connectors: &[Connector]) {
     loop {
         sleep(OUTAGE_SURVEY_INTERVAL).await;
-        let is_outage = gateway.payer.get_followed_header().is_some()
+        let is_outage = gateway.payer.get_live_header().is_some()
             && (NodeSurvey::query_nodes(connectors, None).await).lacks_ready_validator();
         (gateway.lacks_ready_validator).store(is_outage, Ordering::Relaxed);
         if !is_outage {
@@ -142,7 +142,7 @@ async fn monitor_outage(gateway: &Gateway, connectors: &[Connector]) {
 }
 
 async fn wait_for_followed_header(gateway: &Gateway) {
-    while gateway.payer.get_followed_header().is_none() {
+    while gateway.payer.get_live_header().is_none() {
         sleep(RETRY_DELAY).await;
     }
 }

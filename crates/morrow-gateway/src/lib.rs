@@ -20,8 +20,8 @@ mod server;
 mod token_member;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 pub use credentials::{Credentials, Token, load_tls_server};
@@ -40,6 +40,10 @@ use crate::metrics::Metrics;
 
 /// How long a stop waits for the state file to read the block of the last payment.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a new payer may read the log beside the current one. Silent nodes delay it by 5 s, and a
+/// SIGHUP waits meanwhile.
+const MAX_PREPARATION_TIME: Duration = Duration::from_secs(15);
+const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a reload replaces.
 pub struct Settings {
@@ -110,12 +114,25 @@ impl Server {
             Ok(settings)
         });
         previous.metrics.reload_failed.set(settings.is_err().into());
-        self.replace_settings(settings?);
+        self.install_settings(settings?, true);
         Ok(())
     }
 
-    /// Applies `settings`, and leaves the result of the latest reload in the metrics.
+    /// Applies `settings`, and leaves the result of the latest reload in the metrics. Other banks can
+    /// cause this, so it first blocks, within a runtime's context, while only the current payer is ready.
     pub fn replace_settings(&self, settings: Settings) {
+        let deadline = Instant::now() + MAX_PREPARATION_TIME;
+        while settings.payer.find_unready_cause().is_some()
+            && self.get_gateway().payer.find_unready_cause().is_none()
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(PREPARATION_POLL_INTERVAL);
+        }
+        let is_blocked = (self.get_gateway().is_blocked_by_server_user).load(Ordering::Relaxed);
+        self.install_settings(settings, is_blocked);
+    }
+
+    fn install_settings(&self, settings: Settings, is_blocked_by_server_user: bool) {
         let previous = self.get_gateway();
         self.0.send_replace(Arc::new(Gateway {
             client: settings.client,
@@ -125,7 +142,7 @@ impl Server {
             capacity: previous.capacity.clone(),
             metrics: previous.metrics.clone(),
             shutdown: previous.shutdown.clone(),
-            is_blocked_by_server_user: true.into(),
+            is_blocked_by_server_user: is_blocked_by_server_user.into(),
             lacks_ready_validator: previous.lacks_ready_validator.clone(),
         }));
     }

@@ -125,7 +125,7 @@ pub async fn get_metrics(
     metrics
         .ready
         .set(gateway.get_unready_reason().is_none().into());
-    if let Some(header) = gateway.payer.get_followed_header() {
+    if let Some(header) = gateway.payer.get_live_header() {
         metrics.height.set(header.height.0 as i64);
     }
     // The default registry has the process's metrics.

@@ -12,7 +12,7 @@ use crate::{ApiError, Gateway, Server};
 impl Gateway {
     /// Returns the epoch of the block that the state file has reached, if that block is recent.
     pub fn get_followed_epoch(&self) -> Option<u64> {
-        (self.payer.get_followed_header()).map(|header| header.view.get_epoch())
+        (self.payer.get_live_header()).map(|header| header.view.get_epoch())
     }
 
     /// Fails if the token belongs to a member that has left by `epoch`, or if `epoch` is unknown.

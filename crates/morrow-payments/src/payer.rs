@@ -341,6 +341,13 @@ impl Payer {
         (head.received_at.elapsed() < self.get_max_block_gap()).then_some(head.header)
     }
 
+    /// Like [`Self::get_followed_header`], and on a slow link also the header of a page that has kept up
+    /// with the log. That can be over a minute old, so it does not show that no later block exists.
+    pub fn get_live_header(&self) -> Option<LogHeader> {
+        (self.get_followed_header())
+            .or_else(|| self.log.watch_progress().borrow().get_live_header())
+    }
+
     fn get_new_head(&self) -> Option<Head> {
         let progress = self.log.watch_progress().borrow().clone();
         progress
@@ -353,6 +360,7 @@ impl Payer {
         let parameters = self.log.client.get_parameters();
         (self.get_new_head())
             .is_none_or(|head| head.received_at.elapsed() >= head.get_stall_timeout(parameters))
+            && self.get_live_header().is_none()
     }
 
     /// Returns `None` if a new payment would be sent at once.

@@ -27,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The members and their addresses, as far as a node has proven them.
 ///
 /// A connector follows its member's record by itself, so a member that moves all the time disturbs
-/// no other connection. Only a change of the set of members needs new connectors.
+/// no other connection. Only a departure, or a member's first address, needs new connectors.
 pub struct NodeDiscovery {
     epochs: EpochTracker,
     state: Mutex<State>,
@@ -44,6 +44,11 @@ struct State {
     revisions: BTreeMap<PublicKey, Revision>,
     /// The URL is empty if the member has removed the API from its record.
     endpoints: BTreeMap<MemberId, watch::Sender<ApiEndpoint>>,
+    /// The members that have had a URL since the node list was loaded. One that removes its URL keeps
+    /// its connector, which then fails at once, or it could make every client be rebuilt at each poll.
+    published_members: BTreeSet<MemberId>,
+    /// How often a member has joined `published_members`.
+    publication_count: usize,
     /// The members whose endpoint only the cache has named so far.
     cached_members: BTreeSet<MemberId>,
     /// The epoch in which each source's records were read, and their digest.
@@ -83,7 +88,7 @@ impl NodeDiscovery {
         let cache = EndpointCache::open(path, self.epochs.headers.network.id);
         let mut state = self.lock_state();
         for (member, api) in cache.get_endpoints() {
-            state.endpoints.insert(member, watch::Sender::new(api));
+            state.set_endpoint(member, api);
             state.cached_members.insert(member);
         }
         self.cache.get_or_init(|| cache.into());
@@ -116,6 +121,7 @@ impl NodeDiscovery {
             state.warn_of_outdated_entries(&list.nodes[1..]);
         }
         state.list = LoadedNodeList { listed, identity };
+        state.published_members = state.list_endpoints().into_keys().collect();
         drop(state);
         Ok(self.update_connectors())
     }
@@ -177,12 +183,12 @@ impl NodeDiscovery {
             .is_some_and(|(latest, member)| latest.change.has_departed(member))
     }
 
-    /// Returns the numbers of departed members and of members with an address.
+    /// Returns the numbers of departed members and of first addresses.
     fn count_changes(&self) -> (usize, usize) {
         let departed_count = self.epochs.get_latest().map_or(0, |latest| {
             latest.change.next_member_id.as_usize() - latest.change.members.len()
         });
-        (departed_count, self.lock_state().list_endpoints().len())
+        (departed_count, self.lock_state().publication_count)
     }
 
     async fn start_polling(self: &Arc<Self>, sources: Vec<Connector>) {
@@ -294,7 +300,13 @@ impl State {
         }
         self.revisions.insert(author, revision);
         self.cached_members.remove(&member);
-        let api = record.api.unwrap_or_default();
+        self.set_endpoint(member, record.api.unwrap_or_default());
+    }
+
+    fn set_endpoint(&mut self, member: MemberId, api: ApiEndpoint) {
+        if !api.url.is_empty() && self.published_members.insert(member) {
+            self.publication_count += 1;
+        }
         (self.endpoints.entry(member).or_default()).send_replace(api);
     }
 
@@ -310,8 +322,7 @@ impl State {
             let source = RecordSource::new(self.endpoints[&member].subscribe(), identity.clone());
             Connector::from_record(member, source)
         };
-        self.list_endpoints()
-            .into_keys()
+        (self.published_members.iter().copied())
             .map(create_connector)
             .collect()
     }

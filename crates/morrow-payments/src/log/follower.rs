@@ -24,6 +24,11 @@ const DOWNLOAD_DURATION: Duration = Duration::from_secs(10);
 const BLOCK_UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// While the local clock disagrees with block time, the end of the log is fetched this often.
 const LATEST_HEIGHT_LIFETIME: Duration = Duration::from_secs(5);
+/// A page with all of its checks takes at most as long as this many requests for the latest header.
+const REQUESTS_PER_PAGE: u32 = 10;
+/// It also takes at most this many times as long as the previous page, which may have needed no check.
+const MAX_PAGE_SLOWDOWN: u32 = 4;
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(60);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_BLOCKS_PER_COMMIT: u64 = 256;
 
@@ -54,6 +59,8 @@ pub struct LogFollower {
     next: Option<LogPosition>,
     /// The validators' latest height, and when the page that needed it was committed.
     latest_height: Option<(Height, Instant)>,
+    /// The time that a page may take, from the duration of the latest request for `latest_height`.
+    page_timeout: Duration,
     /// When the cursor last advanced, unless a read has failed since.
     advanced_at: Option<Instant>,
     /// Whether the previous read ended at a pruned block.
@@ -76,6 +83,7 @@ impl LogFollower {
             progress,
             next: None,
             latest_height: None,
+            page_timeout: Duration::ZERO,
             advanced_at: None,
             was_blocked: false,
             logged_at: Instant::now(),
@@ -276,6 +284,14 @@ impl LogFollower {
                     it.is_successor_new(header.height, self.latest_height, timeout, received_at)
                 })
         });
+        // The page holds a block that did not exist when one of the two previous pages was checked.
+        let live_header = header.filter(|header| {
+            is_last
+                && end > start
+                && self.latest_height.is_some_and(|(height, time)| {
+                    header.height > height && received_at < time + 2 * self.page_timeout
+                })
+        });
         // Every request precedes the commit. On a slow link, a later one would cause a gap that
         // needs another continuity check, and so on for each page.
         let is_latest = match later_header {
@@ -324,6 +340,13 @@ impl LogFollower {
         if let Some((_, time)) = self.latest_height.as_mut().filter(|it| it.1 >= received_at) {
             *time = Instant::now();
         }
+        // One slow request on a fast link must not hide a halt.
+        let live_page = live_header
+            .zip(self.advanced_at)
+            .map(|(header, previous_at)| {
+                let timeout = (MAX_PAGE_SLOWDOWN * previous_at.elapsed()).min(self.page_timeout);
+                (header, Instant::now() + timeout)
+            });
         if end > start {
             self.advanced_at = Some(Instant::now());
         }
@@ -355,6 +378,7 @@ impl LogFollower {
         self.progress.send_replace(Progress {
             next_height,
             head,
+            live_page,
             failure,
             unannounced_retirement,
         });
@@ -396,8 +420,10 @@ impl LogFollower {
     }
 
     async fn fetch_latest_header(&mut self) -> Result<LogHeader> {
+        let requested_at = Instant::now();
         let header = self.client.fetch_latest_header().await;
         let header = header.context("no validator could be reached")?;
+        self.page_timeout = (REQUESTS_PER_PAGE * requested_at.elapsed()).min(MAX_PAGE_DURATION);
         self.state_file.check_headers(vec![header]).await?;
         self.latest_height = Some((header.height, Instant::now()));
         Ok(header)

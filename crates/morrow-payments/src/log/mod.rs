@@ -70,6 +70,9 @@ pub struct Progress {
     /// The record has every payment in the blocks below this height.
     pub next_height: Height,
     pub head: Option<Head>,
+    /// The header of the latest page, if that page kept up with a growing log, and until when the
+    /// next one is due. On a slow link, the checks of a page outlast the stall timeout of `head`.
+    pub live_page: Option<(LogHeader, Instant)>,
     /// The failure of the latest read.
     pub failure: Option<Failure>,
     /// Set if the key has a successor, and the blocks that were read do not say so.
@@ -339,6 +342,12 @@ impl Progress {
     /// Returns the time of `head`, or the Unix epoch without one.
     pub fn get_block_time(&self) -> Timestamp {
         Timestamp(self.head.map_or(0, |head| head.header.timestamp_ms))
+    }
+
+    /// Returns the header of `live_page`, unless the next page is overdue or has failed.
+    pub fn get_live_header(&self) -> Option<LogHeader> {
+        let (header, due_at) = self.live_page?;
+        (self.head.is_some() && self.failure.is_none() && Instant::now() < due_at).then_some(header)
     }
 
     pub fn needs_user(&self) -> bool {

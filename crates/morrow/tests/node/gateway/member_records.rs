@@ -118,3 +118,37 @@ fn node_list_of_a_rejected_reload_does_not_take_effect_at_a_change_of_members() 
     publish_api(&network, 3, &get_api_url(&network, 3));
     gateway.client.wait_for_metric("nodes{state=\"current\"} 4");
 }
+
+/// With a silent node in a list of two, a new client's first answer takes 5 s.
+#[test]
+fn member_that_toggles_a_silent_url_does_not_make_the_gateway_unready() {
+    let network = TestNetwork::start(&[]);
+    let silent_node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_url = format!("http://{}", silent_node.local_addr().unwrap());
+    let nodes = [json!({ "index": 0, "url": get_api_url(&network, 0) })];
+    let list = json!({ "format_version": 1, "nodes": nodes, "member_records": {} });
+    network.write_file("own.json", list.to_string());
+    let account = Account::generate(&network, "bank");
+    let gateway = GatewayProcess::start(&network, &account, "--nodes own.json");
+    gateway.client.wait_for_status("GET /readyz", 200);
+    let address = network.get_address(3, 0);
+    // Only the first address needs a new client. The gateway reads the records every 5 s.
+    for url in [&silent_url, "", &silent_url] {
+        network.read_output(&format!(
+            "member publish --directory . --config validator-3/config.toml --address {address} --api-url={url}"
+        ));
+        for _ in 0..24 {
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            let (status, body) = gateway.client.try_request("GET /readyz", "").unwrap();
+            assert_eq!(status, 200, "url={url} {body}");
+        }
+    }
+    assert_eq!(
+        gateway
+            .read_log()
+            .matches("the new members are in use")
+            .count(),
+        1
+    );
+    gateway.client.pay_until_acknowledged(1..=1);
+}

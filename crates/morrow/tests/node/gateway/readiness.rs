@@ -168,9 +168,8 @@ fn reload_does_not_end_an_outage_of_every_listed_validator() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_gateway_that_pays_over_long_round_trips_stays_ready() {
-    let network = TestNetwork::start(&[]);
+fn gateway_that_pays_over_long_round_trips_stays_ready() {
+    let mut network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     network.run_json(&account.format_single("r1", 1));
     let proxies = start_api_proxies(&network);
@@ -180,7 +179,11 @@ fn known_issue_gateway_that_pays_over_long_round_trips_stays_ready() {
     // The first 10 s are left to the start.
     for second in 0..60 {
         let (status, body) = gateway.client.try_request("GET /readyz", "").unwrap();
-        assert!(status == 200 || second < 10, "known issue: {body}");
+        assert!(status == 200 || second < 10, "{body}");
         sleep(Duration::from_secs(1));
     }
+    for index in 2..4 {
+        network.stop_validator(index, Signal::KILL);
+    }
+    gateway.client.wait_for_status("GET /readyz", 503);
 }
