@@ -55,7 +55,20 @@ Without censors, the median of a backlog can come one block later, because less 
 A small backlog fits under the limit, and its receipts are all late, so they overtook nothing for an attempt timeout. A third rule now applies 3Δ after the first block that ends a long stall: a validator that holds at most 32 transfers, and has delivered none, loses those that it has held for an attempt timeout.
 In 24 cases of the model, with 100 to 1,000 transfers a second and stalls of 5 to 11 s, 23 then drained in 1.2 s, as without censors. The cost is up to 32 duplicates for each honest validator that the first block omits. The test is `small_backlog_of_a_power_cut_does_not_collect_at_censors`.
 
-**One case stays open,** at 4.2 s: 52 transfers from the last 2 s of the stall met censors that did not look late yet. Applying the rule from 6Δ instead of an attempt timeout made it 5.2 s. `known_issue_last_transfers_of_a_stall_do_not_wait_at_several_censors` shows it.
+## The last transfers of a stall
+
+One case stayed at 4.2 s: 52 transfers from the last 2 s of the stall met censors that did not look late yet. A trace of every attempt showed why their resends went to censors again.
+Each honest validator had refused once during the stall, so its queue counted as filling for 10 s, which costs more than an unproven validator. Only a repeated refusal was forgotten at the end of a stall.
+
+| Option | That case |
+|---|---|
+| Apply the third rule from 6Δ instead of an attempt timeout | 5.2 s |
+| End a doubled pause at the first block. I first blamed the own validator's pause, but it was suspended. | 4.2 s, not kept |
+| After a long stall, forget every refusal that showed no rate | 3.2 s |
+| **The first and the third together** | 1.2 s |
+
+Of 56 cases with stalls of 3 to 11 s, 54 now drain in 1.2 s, and two in 2.2 s, as they did before. None became slower.
+The cost is that a validator which has held a transfer for 6Δ, instead of an attempt timeout, can lose it to a duplicate. The test is `last_transfers_of_a_stall_do_not_wait_at_several_censors`.
 
 ## The Python client
 
@@ -69,3 +82,4 @@ It lacked the first two rules, and now has them, with a limit of 8 calls, becaus
 | 150, 200 | 3.5 | 5.5 | 3.5 |
 
 The test is `test_backlog_of_a_stall_does_not_collect_at_censors`. It does not have the third rule.
+It also forgets the refusals of a long stall, which shortened 3 of 16 cases by 1 to 2 s, and lengthened none. That test is `test_one_refusal_in_a_stall_does_not_send_the_backlog_to_censors`.

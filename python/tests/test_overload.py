@@ -226,3 +226,16 @@ def test_backlog_of_a_stall_does_not_collect_at_censors(network: VirtualNetwork)
     # Without censors, the backlog drains within 4.5 s.
     network.run_load(7, 200)
     assert network.get_longest_wait_s() < 7
+
+
+@pytest.mark.parametrize("network", [31], indirect=True)
+def test_one_refusal_in_a_stall_does_not_send_the_backlog_to_censors(
+    network: VirtualNetwork,
+) -> None:
+    network.censors = set(range(1, 30, 3))
+    network.run_load(6, 100)
+    network.is_stalled = True
+    network.run_load(5, 100)
+    network.is_stalled = False
+    network.run_load(3, 100)
+    assert network.get_longest_wait_s() <= 3

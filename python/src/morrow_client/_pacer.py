@@ -87,9 +87,14 @@ class Pacer:
 
     def forget_outage(self) -> None:
         """Forgets a refusal that showed an outage and no rate."""
-        if self.pause_count > 1 and self._refused_load < _MIN_LOAD:
-            self._paused_until = -math.inf
+        if self.pause_count > 1:
+            self.forget_refusal_without_rate()
         self.pause_count = 0
+
+    def forget_refusal_without_rate(self) -> None:
+        """Forgets the latest refusal if the validator had accepted almost nothing before it."""
+        if self._refused_load < _MIN_LOAD:
+            self._paused_until = -math.inf
 
     def _add_load(self, now: float, amount: float) -> None:
         self._load = max(0, self._load * self._get_weight(now, self._load_at) + amount)

@@ -234,6 +234,10 @@ class Router:
         """A new block or a confirmed expiry ends a stall."""
         for link in self._links if self._is_stalled(now) else [self._links[position]]:
             link.pacer.forget_outage()
+        if self._is_long_stall(now):
+            # One refusal in the stall would rank an honest validator behind a silent one.
+            for link in self._links:
+                link.pacer.forget_refusal_without_rate()
         self._progress_at, self._waiting_since = now, None
 
     def record_receipt(self, now: float, position: int, sent_at: float, height: int) -> None:
@@ -340,8 +344,7 @@ class Router:
 
     def _iter_open(self, now: float) -> Iterator[int]:
         """Starts after the latest recipient, so that load spreads evenly over equal validators."""
-        stale_at = now - _STALE_FACTOR * self.attempt_timeout_s
-        is_long_stall = self._waiting_since is not None and self._waiting_since < stale_at
+        is_long_stall = self._is_long_stall(now)
         for position in chain(range(self._cursor, len(self._links)), range(1, self._cursor)):
             if is_long_stall and len(self._links[position].open_calls) >= _MAX_STALL_CALLS:
                 continue
@@ -352,6 +355,10 @@ class Router:
 
     def _is_stalled(self, now: float) -> bool:
         return now > self._progress_at + self.attempt_timeout_s
+
+    def _is_long_stall(self, now: float) -> bool:
+        stale_at = now - _STALE_FACTOR * self.attempt_timeout_s
+        return self._waiting_since is not None and self._waiting_since < stale_at
 
     def _is_stall_probe(self, now: float, position: int) -> bool:
         """In a stall every validator refuses, so asking one again costs a token."""

@@ -229,6 +229,10 @@ impl<C> Submitter<C> {
         }
         if self.is_long_stall(now) {
             self.resumed_at = now;
+            // One refusal in the stall would rank an honest validator behind those that never answer.
+            for link in &mut self.links {
+                link.pacer.forget_refusal_without_rate();
+            }
         }
         self.progress_at = now;
     }

@@ -254,7 +254,7 @@ impl<C> Submitter<C> {
     /// Returns whether the first block after a long stall has ordered none of the few transfers that
     /// `link` has held since `sent_at`. Its receipts are all late, so they overtake nothing.
     fn has_missed_first_block(&self, now: Duration, link: &Link, sent_at: Duration) -> bool {
-        self.resumed_at >= sent_at + self.config.attempt_timeout
+        self.resumed_at >= sent_at + BACKLOG_MARGIN * self.delay_estimate
             && now >= self.resumed_at + RECEIPT_SPREAD * self.delay_estimate
             && link.in_flight_count <= MAX_STALL_IN_FLIGHT
             && !link.has_delivered_within(now, now - sent_at)

@@ -454,15 +454,10 @@ fn small_backlog_of_a_power_cut_does_not_collect_at_censors() {
     assert!(drain_ms <= 2000 + COMMIT_MS, "drain_ms={drain_ms}");
 }
 
-/// A censor that got its first transfer just before the first block does not look late.
+/// Censors get their transfers shortly before the first block, and each honest validator has refused once.
 #[test]
-#[should_panic(expected = "drain_ms=")]
-fn known_issue_last_transfers_of_a_stall_do_not_wait_at_several_censors() {
+fn last_transfers_of_a_stall_do_not_wait_at_several_censors() {
     let drain_ms = measure_drain_after_power_cut_ms(100, 5, Behavior::Honest);
-    assert!(
-        drain_ms <= 4000 + COMMIT_MS,
-        "{drain_ms} ms exceed the documented cost"
-    );
     assert!(drain_ms <= 2000 + COMMIT_MS, "drain_ms={drain_ms}");
 }
 
