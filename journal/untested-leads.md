@@ -6,15 +6,12 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 |---|---|
 | Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. The unit's `PrivateDevices` may hide a TPM from the sealing command. |
 | Recovery | In a move without a flag after an earlier recovery, a finalization without a receipt that at most f validators hold may lack witnesses, so that its holders exit. |
-| Clients | With 150 listed nodes, a full link still queues about 32 KiB for each. Rust finds the user `morrow` only in `/etc/passwd`. |
 | Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. |
 | Latency | On an overloaded machine, builds without link-time optimization had up to five times the median of 0.3.0. On an idle one, equal builds were equal. |
 | Storage | The transfer of the sender index has met liars only in a property test. Read errors during a start may set the sender index of pruned blocks aside permanently. An interrupted `archive export` may leave a temporary file. |
-| API | Java's gRPC and Envoy have not met the header filter. 16,384 anonymous gateway connections took 0.6 to 1.6 GB. A departed `--token-member` may still read `/metrics`. |
 
-These were each seen once, and have no test:
+This was seen once, and has no test:
 
-- A hexadecimal run that crosses the limit of 4,000 bytes on a line of a sealing command's standard error keeps up to 31 digits unredacted.
 - A checker reported a false `/safez` at the instant at which a recovering validator became whole. Its sampling may explain that.
 
 These were refuted:
@@ -35,15 +32,26 @@ These were refuted:
 | Heartbeats of a block stream have no rate limit. | By reading, `limit_heartbeat_rate` allows 100 a second. |
 | `--assume-unpaid` misses a spelling that 0.3.0 sent under the same id. | By reading, not if the ledger lacks the id, which the flag now confirms. |
 
+## Leads about clients and connectors that were tried
+
+| Lead | Result on real processes |
+|---|---|
+| HAProxy lacks `abortonclose`. | [Real, and fixed](bugs/haproxy-repeats-abandoned-request.md) |
+| A local user can bind HAProxy's abstract socket. | [Real, and fixed](bugs/haproxy-socket-leaks-token.md). It also exposed the hub's token. |
+| PostgreSQL's errors 25P03 and of class 58 end the sink. | [Real, and fixed](bugs/sink-exits-on-server-settings.md) |
+| A departed `--token-member` can read `/metrics`. | Fixed earlier: it gets 401 in `hub_of_a_removed_member_reads_no_later_block`. |
+| 16,384 anonymous connections take up to 1.6 GB of a gateway. | [Limited earlier](bugs/anonymous-headers-fill-gateway-memory.md). 16,000 with large headers now took 639 MiB, and a payment succeeded. |
+| A long line of a sealing command keeps 31 digits. | [Fixed earlier](bugs/long-sealing-diagnostic-logs-digits.md). Its script passes. |
+| Java's gRPC has not met the header filter. | grpc-java 1.41 made 6,000 calls on one channel, with varying metadata and 1,000 cancelled streams, and none failed. Envoy was not available. |
+| A full link queues about 32 KiB for each listed node. | Real, and a [known cost](bugs/client-link-overload.md). At eight times a link of 1 Mbit/s, the median was 1.7 s with 4 nodes and 5.7 s with 31, for 916 and 1,302 receipts, in one run each. |
+| Rust finds the user `morrow` only in `/etc/passwd`. | Only read. A user from a directory service is refused, with an error that names `MORROW_SERVER_USER_IDS`. |
+
 ## Leads from the tests of release 0.5.1
 
 Models that tested 0.5.0 and the fixes noted these. They come from reading unless stated, and none has been tried since.
 
 | Area | Lead |
 |---|---|
-| Proxies | A local user could bind HAProxy's abstract socket before it starts. |
-| Proxies | HAProxy lacks `abortonclose`, so a request that the hub has abandoned may pay later. |
-| Sink | PostgreSQL's errors 25P03 and of class 58 end it. |
 | Links | 49 validators with 6 attackers made 7 blocks in 520 s on four overloaded cores, amid 22,000 replaced connections. Seen once. |
 | Archive | After a restart while its store gave faulty answers, a validator said `pruned` for archived blocks. Seen once. |
 | Archive | A start on a full volume still uploads to an empty store, and so does an unpruned observer. A clock that is far behind lifts that hold. |

@@ -186,8 +186,9 @@ class Client:
         """Yields each durable block once, in order and verified, running on into live ones.
 
         It raises `UnavailableError` if every validator refuses a block, or if for
-        `unavailable_timeout_s` none has offered a stream. Waiting for a block that does not exist
-        yet is no error. It raises `StoppedError` if the genesis file must be replaced.
+        `unavailable_timeout_s` none has offered a stream, or f + 1 have pruned the block and no
+        other sends it. Waiting for a block that does not exist yet is no error.
+        It raises `StoppedError` if the genesis file must be replaced.
         """
         check_integer("from_height", from_height, 64)
         if to_height is not None:

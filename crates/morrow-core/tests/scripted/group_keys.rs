@@ -169,3 +169,35 @@ fn certificate_of_an_unknown_key_is_an_offense_only_within_the_epoch() {
         assert_eq!(cluster.get_status(0).offenders.len(), offender_count);
     }
 }
+
+/// The member fetches the blocks below the handover upward, before it can compare them with it.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_member_behind_a_known_handover_stores_no_block_of_the_retired_key() {
+    let mut cluster = start_isolated_member();
+    cluster.run_for(1000);
+    let height = cluster.get_status(0).durable_height;
+    let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
+    let mut forged = reader.read_chunk(height, 0).unwrap().unwrap();
+    let tip = forged.certified.header;
+    let header = LogHeader {
+        height: height.plus(1),
+        view: View(tip.view.0 + 1),
+        timestamp_ms: tip.timestamp_ms + 1,
+        previous: tip.compute_digest(),
+        ..tip
+    };
+    forged.certified = certify_header(&cluster, header, 0);
+    let mut handover = create_handover(&cluster, 1);
+    let header = LogHeader {
+        height: height.plus(3),
+        ..handover.certified.header
+    };
+    handover.certified = certify_header(&cluster, header, 0);
+    assert_eq!(offer_handover(&mut cluster, handover), 1);
+    for _ in 0..10 {
+        let chunk = Message::BlockChunk(Arc::new(forged.clone()));
+        send_in_epoch(&mut cluster, 1, chunk);
+    }
+    assert_eq!(cluster.get_status(0).durable_height, height, "known issue");
+}

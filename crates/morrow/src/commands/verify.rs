@@ -8,6 +8,8 @@ use crate::client::connection::load_network;
 use crate::client::result::{TransferResult, read_receipt_file};
 
 /// Check offline that a receipt file proves its transfer final and durable
+///
+/// Use a current genesis file. An earlier one accepts receipts that a new generation has withdrawn.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A file from `morrow submit --receipt` or `morrow receipt --output`

@@ -6,6 +6,10 @@ The client API of a Morrow validator.
 A validator may be hostile. Receipts and blocks carry proofs, which a client must verify.
 Nothing else in a response is proven. A `ClaimSignature` shows only who makes a claim.
 
+"Final" means within a generation. After a disaster, a quorum of admins can start a new one that
+withdraws blocks, whose receipts still verify under the previous genesis file. A client must also
+learn of retired group keys. docs/integrate/client-guide.md has the checks for both.
+
 Limits: a request has at most 1 MiB and a response at most 2 MiB. Digests and keys have
 32 bytes, ids 16 bytes and certificates 48 bytes.
 """
@@ -122,8 +126,8 @@ class TransferResult(_message.Message):
     """In the response to Submit, the same value as in Heartbeat."""
     @_builtins.property
     def receipt(self) -> Global___Receipt:
-        """The transfer is final and durable. A retry gets the original receipt, whose transfer may
-        carry another valid signature over the same contents.
+        """The transfer is final and durable. While its block is retained, a retry gets the original
+        receipt, whose transfer may carry another valid signature over the same contents.
         """
 
     @_builtins.property
@@ -132,7 +136,9 @@ class TransferResult(_message.Message):
 
     @_builtins.property
     def expired(self) -> Global___Expired:
-        """The transfer is not in the log and never will be. Believe it only from f + 1 members."""
+        """The transfer is not in the log and never will be. Believe it only with the signatures of
+        f + 1 members, once a quorum of them has then signed a ready status in their epoch.
+        """
 
     @_builtins.property
     def invalid(self) -> Global___Invalid:
