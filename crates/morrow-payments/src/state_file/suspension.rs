@@ -4,10 +4,11 @@
 //! service pays without the lock only until its memory limit. So beside a service, a kernel timer kills a
 //! process that stays stopped in a transaction. A kill loses nothing.
 
+use std::process;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{PoisonError, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{SigEvent, SigevNotify, Signal, raise};
@@ -18,6 +19,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::file::BUSY_TIMEOUT;
 
 const TIMER_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// What a shell or a container runtime reports after SIGKILL.
+const KILLED_EXIT_CODE: i32 = 128 + Signal::SIGKILL as i32;
 
 /// Each transaction holds it shared, and a suspension holds it exclusively.
 static SUSPENSION: RwLock<()> = RwLock::new(());
@@ -63,16 +66,31 @@ pub fn run_without_suspension<T>(
 /// Postpones the kill for as long as this thread runs, so a slow disk kills nothing. It calls
 /// `report_armed` once the timer is set, and deletes the timer once `end` is disconnected.
 fn run_kill_timer(report_armed: impl FnOnce(), end: &mpsc::Receiver<()>) -> nix::Result<()> {
+    // Linux ignores SIGKILL for a container's process 1, so the timer resumes that, and it exits by itself.
+    let is_init = process::id() == 1;
     let event = SigEvent::new(SigevNotify::SigevSignal {
-        signal: Signal::SIGKILL,
+        signal: if is_init {
+            Signal::SIGCONT
+        } else {
+            Signal::SIGKILL
+        },
         si_value: 0,
     });
     let mut timer = Timer::new(ClockId::CLOCK_MONOTONIC, event)?;
     let expiration = Expiration::OneShot(BUSY_TIMEOUT.into());
-    timer.set(expiration, TimerSetTimeFlags::empty())?;
-    report_armed();
-    while end.recv_timeout(TIMER_RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+    let mut report_armed = Some(report_armed);
+    loop {
+        let set_at = Instant::now();
         timer.set(expiration, TimerSetTimeFlags::empty())?;
+        if let Some(report_armed) = report_armed.take() {
+            report_armed();
+        }
+        let result = end.recv_timeout(TIMER_RENEWAL_INTERVAL);
+        if is_init && set_at.elapsed() >= BUSY_TIMEOUT {
+            process::exit(KILLED_EXIT_CODE);
+        }
+        if result != Err(RecvTimeoutError::Timeout) {
+            return Ok(());
+        }
     }
-    Ok(())
 }

@@ -1,6 +1,6 @@
 //! Processes that share a state file neither damage it nor block a gateway.
 
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rusqlite::Connection;
@@ -75,25 +75,38 @@ fn is_write_locked(account: &Account) -> bool {
     connection.execute_batch("BEGIN IMMEDIATE").is_err()
 }
 
-/// Returns false if `child` has exited instead.
-fn suspend_process(child: &Child, signal: Signal) -> bool {
+/// Returns false if the process has exited instead.
+fn suspend_process(process_id: u32, signal: Signal) -> bool {
     let has_state = |state| {
-        let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+        let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
         status.contains(state)
     };
     std::thread::sleep(Duration::from_millis(30));
-    send_signal(child.id(), signal);
+    send_signal(process_id, signal);
     wait_until("the command stops", || {
         has_state("(stopped)") || has_state("(zombie)")
     });
     has_state("(stopped)")
 }
 
-/// Returns once the command has printed its first results, which are those of an earlier run.
-fn start_large_file(network: &TestNetwork, account: &Account) -> (String, Child) {
+/// Returns once the command has printed its first results, which are those of an earlier run. It
+/// runs as the last arguments of `launcher`.
+fn start_large_file(
+    network: &TestNetwork,
+    account: &Account,
+    launcher: &[&str],
+) -> (String, Child) {
     network.run_json(&account.write_rows(network, 101..=4196));
     let line = account.write_rows(network, 101..=30_000);
     let mut command = network.create_client_command(&format!("{line} --json"));
+    if let [program, arguments @ ..] = launcher {
+        let client = std::mem::replace(&mut command, Command::new(program));
+        command
+            .args(arguments)
+            .arg(client.get_program())
+            .args(client.get_args());
+        command.current_dir(network.directory.path());
+    }
     let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
     let mut output = child.stdout.take().unwrap();
     output.read_exact(&mut [0]).unwrap();
@@ -106,9 +119,9 @@ fn terminal_suspends_a_command_only_between_its_transactions() {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "--timeout 20");
-    let (_, mut child) = start_large_file(&network, &account);
+    let (_, mut child) = start_large_file(&network, &account, &[]);
     for amount in 1..=5 {
-        assert!(suspend_process(&child, Signal::TSTP));
+        assert!(suspend_process(child.id(), Signal::TSTP));
         assert_eq!(
             gateway
                 .client
@@ -124,16 +137,41 @@ fn terminal_suspends_a_command_only_between_its_transactions() {
 
 #[test]
 fn command_that_is_stopped_in_a_transaction_delays_no_payment() {
+    check_stopped_command(&[]);
+}
+
+#[test]
+fn process_1_that_is_stopped_in_a_transaction_delays_no_payment() {
+    let launcher = ["unshare", "--map-current-user", "--pid", "--kill-child"];
+    let probe = Command::new(launcher[0])
+        .args(&launcher[1..])
+        .arg("true")
+        .status();
+    if !probe.is_ok_and(|it| it.success()) {
+        eprintln!("skipped, because this user cannot create a process namespace");
+        return;
+    }
+    check_stopped_command(&launcher);
+}
+
+fn check_stopped_command(launcher: &[&str]) {
     let network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
     let gateway = GatewayProcess::start(&network, &account, "--timeout 20");
-    let (line, mut child) = start_large_file(&network, &account);
+    let (line, mut child) = start_large_file(&network, &account, launcher);
+    let process_id = match launcher {
+        [] => child.id(),
+        _ => {
+            let path = format!("/proc/{0}/task/{0}/children", child.id());
+            fs::read_to_string(path).unwrap().trim().parse().unwrap()
+        }
+    };
     loop {
-        assert!(suspend_process(&child, Signal::STOP));
+        assert!(suspend_process(process_id, Signal::STOP));
         if is_write_locked(&account) {
             break;
         }
-        send_signal(child.id(), Signal::CONT);
+        send_signal(process_id, Signal::CONT);
     }
     assert_eq!(gateway.client.pay_reference("r1", 1).0, 200);
     assert!(is_write_locked(&account));
