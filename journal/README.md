@@ -174,6 +174,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Leads about the clients](leads-of-clients.md)
 - [Leads about consensus](leads-of-consensus.md)
 - [Leads about payments](leads-of-payments.md)
+- [Contradictions in the documents about payments](contradictions-of-payments.md)
 - [Leads about recoveries](leads-of-recoveries.md)
 - [Leads about archives and keys](leads-of-stores.md)
 - [Contradictions about the core and operations](contradictions-of-operations.md)

@@ -28,7 +28,7 @@ use crate::client::run_async;
 /// Sign and submit one transfer or a CSV file of transfers, and wait for verified receipts
 ///
 /// Exits 0 only if every transfer is final and durable. A key pays each reference once, so it is
-/// always safe to run the same command again.
+/// safe to run the unchanged command again.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("identity").required(true))]
 #[command(after_long_help = include_str!("../help/submit.txt"))]

@@ -53,6 +53,10 @@ fn mistyped_address_or_currency_is_refused_by_every_interface() {
     account.assert_paid(&network, []);
     let (body, commands) = format_requests(address, "eur");
     let transfer = &gateway.client.request_json(PAYMENT, &body).1["transfer"];
+    let repeat = gateway
+        .client
+        .request_json(PAYMENT, &format_requests(address, "EUR").0);
+    assert_eq!(&repeat.1["transfer"], transfer);
     let key_file: Value = serde_json::from_slice(&network.read_file("receiver.key")).unwrap();
     assert_eq!(transfer["receiver"], key_file["public_key"]);
     let lookup = format!(
