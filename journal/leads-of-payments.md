@@ -17,6 +17,11 @@ Models noted these while they tested releases 0.4.0 to 0.5.1.
 | A SIGTERM after a reload skips the last read. | [reload-skips-final-read](bugs/reload-skips-final-read.md) |
 | An archive with a withdrawn tail fails `reconcile`. | [withdrawn-tail-fails-reconcile](bugs/withdrawn-tail-fails-reconcile.md) |
 | A converted file that gets a window pays a reused reference twice. | [converted-file-forgets-reused-reference](bugs/converted-file-forgets-reused-reference.md) |
+| A second successor with an earlier cutover is never announced. | [old-release-pays-past-cutover](bugs/old-release-pays-past-cutover.md) |
+| A copy that `cp` restores in place, or one of release 0.5.0, does not wait. | [copied-state-pays-file-twice](bugs/copied-state-pays-file-twice.md) |
+| A gateway does not fetch the earlier receipts of its predecessors. | [predecessor-receipts-are-not-fetched](bugs/predecessor-receipts-are-not-fetched.md) |
+| A conversion after a restore sets aside the write-ahead log of release 0.3.0. | [downgrade-loses-write-ahead-log](bugs/downgrade-loses-write-ahead-log.md) |
+| An old kill blocks `--skip-pruned` after a generation. | [old-kill-blocks-skip-after-generation](bugs/old-kill-blocks-skip-after-generation.md) |
 | The manual's backup command works only once. | It now replaces the previous backup. |
 | An idle master key needs `--skip-pruned` more than once. | The manual was wrong. |
 
@@ -30,9 +35,12 @@ Models noted these while they tested releases 0.4.0 to 0.5.1.
 | A stale node's abandoned header refuses a good state file. | By reading, only headers that the trust table accepts are compared, so it takes an undeclared rollback. |
 | A gateway that is behind rejects what another deadline has paid. | By reading, the rejection says that it is final only for its own deadline, and no block can contradict that. |
 | A lookup says `pending` after the deadline. | By reading, a lookup has no deadline, and a request with a later one can share the attempt until the slot ends. |
+| After a generation, an attempt that a deadline has rejected is listed as possibly acknowledged. | By reading it is, because a request with a later deadline may share the attempt. The rejected request's repeat is rejected again, so the entry pays nothing. |
 
 ## Not tried
 
-- After a restore for release 0.3.0 beside a later lock file, the next conversion may set that release's write-ahead log aside.
-- A gateway does not fetch the earlier receipts of its predecessors.
-- After a generation, an attempt that a deadline has rejected may be listed as possibly acknowledged.
+- A reference window never deletes the receipts of a converted file's old table.
+- A refused PIN ends a gateway with code 1, so a supervisor that restarts it can lock the token.
+- A token's new login finds its key by the label, and does not compare the public key.
+- A rerun of `submit --receipt` does not sync the directory if a killed run's file is visible.
+- `reconcile` with a replaced key lists as lost what its successor has paid again.

@@ -56,8 +56,6 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Archive | After a restart while its store gave faulty answers, a validator said `pruned` for archived blocks. Seen once. |
 | Archive | A start on a full volume still uploads to an empty store, and so does an unpruned observer. A clock that is far behind lifts that hold. |
 | Recovery | Unordered batches that a start could not read do not return, which could understate its voted height. |
-| Payments | A second successor with an earlier cutover is never announced. |
-| Payments | A backup that `cp` restores in place, and a copied state file of 0.5.0, do not wait as copies. |
 | Keys | A joiner logged an error of its backup once, without a known cause. |
 | Simulator | Its guard committee has size 8 by default, and that of a new network 62. |
 | Links | An address that leads to the dialer itself gets no backoff. |

@@ -21,7 +21,9 @@ It then found two faults of the list: a loss was attributed to a generation that
 ## What remains
 
 A request is paid almost a window late, or after a generation. An equal request with the same reference is created before that block or within five minutes after it, and goes to another state file. It gets the late payment's receipt.
-That state file sees the same log as for a repeat of a prompt payment, so only more information in the log, or a conflict for ordinary repeats, can close it:
+No rule of that state file can close it. Let a block at time T have the payment, and let the file get an equal request that was created just before T.
+In one execution that request made the payment through another gateway, and its repeat must get the receipt. In the other, a request from a window earlier made it.
+A transfer has no trace of its creation time, so the log and the file are equal in both, and so is the answer. A fix must therefore add to the log, or never pay late:
 
 | Option (reasoned, not built) | Verdict |
 |---|---|
@@ -29,6 +31,7 @@ That state file sees the same log as for a repeat of a prompt payment, so only m
 | The creation time in the signature's nonce | Release 0.5.0 would take it for another spelling, and pay again. A token has no such nonce. |
 | Another tag for a late payment | Two copies would sign two ids for a retry with a new time. |
 | Send nothing in the last slot and five minutes of the window | It leaves nothing of a window of ten minutes, and forbids the repeats after a generation. |
+| Before a late payment, order a transfer of 0 `XXX` that names its creation time | **A fix that is left to try.** Ledgers would see a further transfer for most repeats after a long outage, and a late payment of release 0.5.0 would have none. |
 
 ## Cost
 

@@ -16,7 +16,9 @@ use tokio::time::{sleep, timeout};
 use crate::error::ErrorCode;
 use crate::{ApiError, Gateway, Server};
 
-const RECEIPT_RETRY_DELAY: Duration = Duration::from_secs(60);
+const MIN_RECEIPT_RETRY_DELAY: Duration = Duration::from_secs(15);
+/// A listed node that never answers, or that lies about its blocks, keeps the retries from ending.
+const MAX_RECEIPT_RETRY_DELAY: Duration = Duration::from_secs(3600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The pause between two surveys while no validator is ready.
 const OUTAGE_SURVEY_INTERVAL: Duration = Duration::from_secs(3);
@@ -149,6 +151,7 @@ async fn wait_for_followed_header(gateway: &Gateway) {
 
 /// It never returns.
 async fn fetch_earlier_receipts(gateway: &Gateway) {
+    let mut delay = MIN_RECEIPT_RETRY_DELAY;
     loop {
         // The log must have confirmed the state file's payments.
         wait_for_followed_header(gateway).await;
@@ -162,7 +165,8 @@ async fn fetch_earlier_receipts(gateway: &Gateway) {
                 "cannot store the receipts of earlier payments"
             ),
         }
-        sleep(RECEIPT_RETRY_DELAY).await;
+        sleep(delay).await;
+        delay = MAX_RECEIPT_RETRY_DELAY.min(2 * delay);
     }
 }
 

@@ -17,6 +17,7 @@ use rayon::prelude::*;
 
 use crate::decision::Attempt;
 use crate::id::{SlotSchedule, Tag, TagKey};
+use crate::rotation::ANNOUNCER_NAME;
 use crate::{
     AccountName, ExternalSigner, MasterKey, Order, PaymentKey, PolicyViolation, Reference,
 };
@@ -36,6 +37,8 @@ pub struct Account {
     pub schedule: SlotSchedule,
     pub tag_key: TagKey,
     pub cutover_tag: Tag,
+    /// The sender that sends only the announcements of the key's cutover.
+    pub announcer: PublicKey,
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
     /// The highest block in which this process has paid. It outlasts a payer, which a reload replaces.
@@ -90,8 +93,13 @@ impl Account {
             Signer::External(_) => schedule.bind_to_tag_key(&tag_key),
             _ => schedule,
         };
+        let announcer = match &signer {
+            Signer::Master(key) => key.derive_public_key(&AccountName(ANNOUNCER_NAME.into())),
+            _ => tag_key.derive_announcer_key().public_key(),
+        };
         Ok(Self {
             sender,
+            announcer,
             network: *network,
             schedule,
             cutover_tag: tag_key.derive_cutover_tag(),
@@ -128,6 +136,12 @@ impl Account {
         matches!(self.signer, Signer::External(_))
     }
 
+    /// Returns the announcer if its transfers must be read beside the key's own. A successor cannot sign for a
+    /// key in a token, so that key does not repeat the announcement.
+    pub fn get_listed_announcer(&self) -> Option<PublicKey> {
+        self.is_external().then_some(self.announcer)
+    }
+
     pub fn can_sign(&self) -> bool {
         !matches!(&self.signer, Signer::External(signer) if !signer.is_available())
     }
@@ -161,7 +175,8 @@ impl Account {
     /// For a master key it can take a signature's time for each transfer.
     pub fn list_receipts(&self, block: &VerifiedBlock) -> Vec<Receipt> {
         if !self.is_master() {
-            return block.list_receipts(&self.sender);
+            let senders = [Some(self.sender), self.get_listed_announcer()];
+            return block.select_receipts(|_, it| senders.contains(&Some(it.get_sender())));
         }
         let transfers = block
             .iter()

@@ -8,8 +8,8 @@ use crate::id::{Tag, get_tag};
 use crate::payment::truncate_digest;
 use crate::spelling::{Resolution, name_entry, resolve_reference};
 use crate::{
-    Order, Origin, PassedDeadline, Payment, PaymentPolicy, PolicyViolation, Reference, Refusal,
-    Timestamp, UnknownResult,
+    FieldSet, Order, Origin, PassedDeadline, Payment, PaymentPolicy, PolicyViolation, Reference,
+    Refusal, Timestamp, UnknownResult,
 };
 
 /// What a record holds for a reference.
@@ -94,7 +94,7 @@ impl Decision {
 #[derive(Clone, Copy)]
 pub struct Attempt {
     pub id: TransferId,
-    /// False while the id's entry is that of another spelling. The network decides between them.
+    /// False until the id's entry, which is that of another spelling, lists this one as a competitor.
     pub is_recorded: bool,
     /// False for an attempt of an earlier release, whose signature commits to no spelling.
     pub is_exact: bool,
@@ -133,7 +133,7 @@ pub fn decide_order(engine: &mut Engine, order: &Order) -> Result<Decision> {
             }
             match other.settlement {
                 Some(_) => Decision::New(own_tag),
-                None => compete_for_id(engine, other),
+                None => compete_for_id(engine, order, other),
             }
         }
     };
@@ -332,12 +332,16 @@ fn refuse_unknown_spelling(entry: &Entry) -> Result<Refusal> {
 
 /// Sends an order under the id of `other`, the attempt of another spelling. The loser then has a
 /// tag of its own.
-fn compete_for_id(engine: &Engine, other: Entry) -> Decision {
-    let refusal = check_network(engine, &other);
+fn compete_for_id(engine: &Engine, order: &Order, other: Entry) -> Decision {
+    let mut refusal = check_network(engine, &other);
+    let recorded = other.competitors.get(order.reference.as_str());
+    if recorded.is_some_and(|it| it.digest != order.payment.compute_digest(&other.id)) {
+        refusal.get_or_insert(Refusal::PendingWithOtherContents(FieldSet::default()));
+    }
     if refusal.is_none() && get_tag(&other.id) == other.tag {
         return Decision::Send(Attempt {
             id: other.id,
-            is_recorded: false,
+            is_recorded: recorded.is_some(),
             is_exact: true,
             needs_proof: other.needs_proof,
         });

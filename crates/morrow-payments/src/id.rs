@@ -40,6 +40,11 @@ impl TagKey {
         self.hash_text(4, "")
     }
 
+    /// Returns the key that announces the cutover of a single key.
+    pub fn derive_announcer_key(&self) -> SigningKey {
+        SigningKey::from_seed(hash_parts(&[&*self.0, &[5]]).0)
+    }
+
     /// Returns the tag of a normalized reference, which all of its spellings share.
     pub fn derive_tag(&self, normalized: &str) -> Tag {
         self.hash_text(0, normalized)

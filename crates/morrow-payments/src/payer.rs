@@ -12,7 +12,9 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::file_payment::SharedFileGuard;
-use crate::log::{Head, LogReader, Progress, find_first_height, get_max_block_gap};
+use crate::log::{
+    Head, LogReader, Progress, check_skipped_announcement, find_first_height, get_max_block_gap,
+};
 use crate::run::{Pass, PaymentRun, PredecessorLog};
 use crate::state_file::Durability;
 use crate::submissions::Submissions;
@@ -378,7 +380,7 @@ impl Payer {
             Some(cause)
         } else if self.is_block_overdue() {
             Some(UnreadyCause::NoRecentBlock)
-        } else if !self.predecessors.iter().all(PredecessorLog::is_complete) {
+        } else if !(self.predecessors.iter()).all(|it| it.is_announced() && it.is_complete()) {
             Some(UnreadyCause::BeforeCutover)
         } else {
             None
@@ -422,11 +424,13 @@ impl Payer {
 
     /// Skips the unread blocks that every listed node reports as pruned, on the user's word that no
     /// other copy of the record paid in them, and that the network has lost no block that it has read.
+    /// Fails if they may announce a cutover that the record lacks.
     /// Returns whether it skipped any. A node's older blocks can end at a gap, which needs another call.
     pub async fn skip_pruned_blocks(&self) -> Result<bool> {
         let state_file = &self.log.state_file;
         let next_height = state_file.get_next_height().await?;
         let height = find_first_height(&self.log.client, next_height).await?;
+        check_skipped_announcement(&self.log.client, state_file, next_height..height).await?;
         state_file.skip_blocks(height).await?;
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));

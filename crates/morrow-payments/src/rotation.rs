@@ -6,16 +6,20 @@
 //! and then only references that they lack.
 //!
 //! A copy of the old key that never gets the updated key file reads only that key's transfers. So one of
-//! them, the *announcement*, states the cutover.
+//! them, the *announcement*, states the cutover. The *announcer*, a derived key, sends it first, and sends
+//! nothing else. Validators keep the last height of each sender, so they show an announcement also once it is pruned.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_crypto::PublicKey;
+use morrow_types::Height;
 
 use crate::account::Account;
 use crate::id::SlotSchedule;
 use crate::{AccountName, Order, Origin, Payment, Reference, StateFile, Timestamp};
 
 const ANNOUNCEMENT_PREFIX: &str = "morrow/v1/cutover";
+/// The account that is a master key's announcer. No account of a user has a space in its name.
+pub(crate) const ANNOUNCER_NAME: &str = "key cutover";
 
 /// An earlier key of the same payer, whose references count as paid.
 #[derive(Clone)]
@@ -32,6 +36,17 @@ pub(crate) struct Retirement {
     pub cutover: Timestamp,
     /// `None` until both key files are written.
     pub successor: Option<PublicKey>,
+}
+
+/// A transfer that has the id of an announcement.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Announcement {
+    pub network_number: u32,
+    pub height: Height,
+    /// The end of its slot. A copy of the key signs no later id before it has read the transfer.
+    pub slot_end: Timestamp,
+    /// `None` if its memo states none.
+    pub cutover: Option<Timestamp>,
 }
 
 /// What the log has shown of a retired key's payments from its cutover on.
@@ -56,8 +71,7 @@ impl Retirement {
 
     /// Returns the contents of the announcement, or `None` without a successor.
     pub fn create_announcement(&self, account: &Account) -> Option<Order> {
-        // No account of a user has a space in its name.
-        let name = AccountName("key cutover".into());
+        let name = AccountName(ANNOUNCER_NAME.into());
         let reference = Reference(ANNOUNCEMENT_PREFIX.into())
             .with_account(account.is_master().then_some(&name));
         let memo = format!(

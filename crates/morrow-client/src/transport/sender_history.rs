@@ -10,14 +10,14 @@ use std::sync::Arc;
 use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_api::{Claim, proto};
 use morrow_crypto::PublicKey;
-use morrow_types::{Height, LogPosition};
+use morrow_types::{Height, LogPosition, TransferPage};
 use tokio::time::{Instant, timeout_at};
 use tonic::Code;
 
 use super::epoch_tracker::EpochTracker;
 use super::listing::{CountOrigin, identify_origin, request_page};
 use super::target::Target;
-use super::{CALL_TIMEOUT, Client, ClientError};
+use super::{CALL_TIMEOUT, Client, ClientError, Connector, await_response};
 
 /// The result of [`Client::check_sender_history`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +105,32 @@ impl Client {
         } else {
             Ok(SenderHistory::Unavailable)
         }
+    }
+}
+
+impl Connector {
+    /// Returns the first height in `heights` for which this node does not rule out a transfer of `sender`,
+    /// or else their end. The answer is unproven.
+    pub async fn find_idle_end(
+        &self,
+        sender: PublicKey,
+        heights: Range<Height>,
+    ) -> Result<Height, ClientError> {
+        let (mut channel, mut height) = (self.open_channel(), heights.start);
+        while height < heights.end {
+            let range = LogPosition::from_height(height)..LogPosition::from_height(heights.end);
+            let request = proto::ListTransfersRequest::new(&sender, range, true);
+            let response = match await_response(channel.list_transfers(request)).await {
+                Err(reason) if is_missing_block(&reason) => break,
+                result => result.map_err(|reason| self.create_error(reason))?,
+            };
+            let page = TransferPage::try_from(response).map_err(|it| self.create_error(it))?;
+            if page.transfer_count > 0 || page.end.height <= height {
+                break;
+            }
+            height = page.end.height.min(heights.end);
+        }
+        Ok(height)
     }
 }
 

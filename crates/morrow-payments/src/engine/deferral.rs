@@ -160,6 +160,15 @@ impl Engine {
         *until_ms = end_ms.min(*until_ms);
     }
 
+    /// Must be called before a generation rewinds the cursor, which then has no time. Every kept block is
+    /// before `kept_end_ms`.
+    pub(super) fn end_unrecorded_attempts(&mut self, kept_end_ms: u64) {
+        let cursor = self.get_cursor();
+        if cursor.unrecorded_until_ms <= cursor.timestamp_ms.min(kept_end_ms) {
+            cursor.unrecorded_until_ms = 0;
+        }
+    }
+
     /// Returns whether a service has ended without a complete attempt log, and an unread block of the
     /// network with `network_number` may hold one of its transfers.
     pub fn has_unrecorded_attempts(&self, network_number: u32) -> bool {

@@ -97,6 +97,18 @@ impl Engine {
         })
     }
 
+    /// It applies to every process that reads this network's log into the file.
+    pub fn set_receipt_storage(&mut self, stores_receipts: bool) {
+        if !stores_receipts {
+            self.summary.unchecked_receipt_rows = 0..0;
+        } else if !self.get_cursor().has_flag(STORES_RECEIPTS) {
+            let summary = &mut self.summary;
+            summary.unchecked_receipt_rows = summary.first_row_id..summary.next_row_id;
+        }
+        self.get_cursor().set_flag(STORES_RECEIPTS, stores_receipts);
+        self.get_cursor().set_flag(OMITS_RECEIPTS, !stores_receipts);
+    }
+
     /// Returns whether a gateway may rely on this file for a receipt in the log. Unless the file
     /// `has_id`, another copy has paid, and this file may be a backup that replaces a gateway's.
     fn stores_receipt(&self, has_id: bool) -> bool {
@@ -111,13 +123,16 @@ impl Engine {
         is_stored: impl FnOnce(&Self, bool) -> bool,
     ) -> Result<bool> {
         let settlement = Settlement::from(receipt);
+        // The sender index confirms the anchors only for the key's own transfers.
+        let is_of_announcer = Some(settlement.sender) == self.account.get_listed_announcer();
         let anchors = &mut self.get_cursor().anchors;
-        let is_first_of_block = settlement.height > anchors.last_transfer_height;
+        let is_first_of_block =
+            settlement.height > anchors.last_transfer_height && !is_of_announcer;
         if is_first_of_block {
             anchors.last_transfer_height = settlement.height;
             anchors.last_transfer_ms = receipt.certified.header.timestamp_ms;
         }
-        if get_tag(&settlement.id) == self.account.cutover_tag {
+        if is_of_announcer || get_tag(&settlement.id) == self.account.cutover_tag {
             self.apply_announcement(settlement.height, receipt.transfer.to_ref());
             return Ok(false);
         }

@@ -241,7 +241,7 @@ impl Engine {
 
     /// Removes the lost `uses` of a reference that its `payment` has replaced, and marks those that it may have.
     fn remove_repaid_uses(&self, uses: &mut Vec<LostPayment>, payment: &Entry) {
-        let window_ms = self.summary.reference_window_ms.unwrap_or(u64::MAX);
+        let window_ms = self.get_reference_window_ms().unwrap_or(u64::MAX);
         let paid_ms = *self.get_order_times(payment).end();
         let latest_created_ms = paid_ms + MAX_CREATION_LEAD_MS;
         let is_single = uses.len() == 1;

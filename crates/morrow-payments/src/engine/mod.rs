@@ -132,10 +132,12 @@ impl Engine {
         self.attempts.get_min_count()
     }
 
-    /// Returns the payment of `tag`, or else its attempt. An expired attempt is removed instead.
+    /// Returns the payment of `tag`, or else its attempt. A forgotten or expired one is removed instead.
     pub fn get_entry(&mut self, tag: &Tag) -> Result<Option<Entry>> {
-        if let Some(payment) = self.find_payment(tag)? {
-            return Ok(Some(payment));
+        match self.find_payment(tag)? {
+            Some(payment) if self.is_forgotten(&payment) => self.remove_row(payment.row_id),
+            Some(payment) => return Ok(Some(payment)),
+            None => {}
         }
         while let Some(attempt) = self.attempts.get(tag) {
             if !self.is_expired(attempt) {

@@ -4,8 +4,9 @@ use anyhow::{Result, anyhow};
 use morrow_types::{Height, Receipt, TransferRef};
 
 use super::Engine;
+use super::summary::{HAS_WITHDRAWN_CUTOVER, MAY_LACK_ANNOUNCEMENT};
 use crate::Timestamp;
-use crate::rotation::{LateTransfers, Retirement};
+use crate::rotation::{Announcement, LateTransfers, Retirement};
 
 impl Engine {
     /// Returns the cutover if the key may sign no id at the cursor's time, or at `min_time` if that is later.
@@ -20,7 +21,41 @@ impl Engine {
             cutover,
             successor: None,
         };
-        (!retirement.permits_slot(self.account.schedule, time)).then_some(cutover)
+        let is_withdrawn = self
+            .get_network(self.network_number)
+            .has_flag(HAS_WITHDRAWN_CUTOVER);
+        (is_withdrawn || !retirement.permits_slot(self.account.schedule, time)).then_some(cutover)
+    }
+
+    /// Must be called before a generation rewinds the cursor.
+    pub(super) fn keep_passed_cutover(&mut self) {
+        // A cutover without a successor can still be cancelled.
+        if (self.has_successor() || self.summary.announced_cutover.is_some())
+            && self.find_passed_cutover(Timestamp(0)).is_some()
+        {
+            self.get_cursor().set_flag(HAS_WITHDRAWN_CUTOVER, true);
+        }
+    }
+
+    /// Returns whether only the unstored cursor has passed the cutover. [`Self::keep_passed_cutover`] needs
+    /// it to be stored before a successor pays.
+    pub fn has_unstored_cutover(&self) -> bool {
+        let stored = (self.stored_summary.networks).get(self.network_number as usize);
+        let times_ms = stored.map_or(0, |it| it.timestamp_ms + 1)
+            ..=self.get_network(self.network_number).timestamp_ms;
+        (self.summary.retirement).is_some_and(|it| times_ms.contains(&it.cutover.0))
+    }
+
+    pub fn has_successor(&self) -> bool {
+        (self.summary.retirement).is_some_and(|it| it.successor.is_some())
+    }
+
+    /// Returns the end of the blocks in which an earlier release may have passed an announcement, unless the
+    /// file knows of a successor anyway.
+    pub fn get_unchecked_announcement_end(&self) -> Option<Height> {
+        let cursor = self.get_network(self.network_number);
+        let is_known = self.has_successor() || self.summary.announced_cutover.is_some();
+        (cursor.has_flag(MAY_LACK_ANNOUNCEMENT) && !is_known).then_some(cursor.next_height)
     }
 
     /// Records a payment of the key that its cutover forbids. The error is logged if `is_first_of_block`.
@@ -43,17 +78,34 @@ impl Engine {
     }
 
     /// Returns the retirement if it has a successor, and the blocks that were read lack its announcement.
+    /// It needs none in a slot whose id is taken, or a thief could take each and keep the successor from paying.
     pub fn get_unannounced_retirement(&self) -> Option<Retirement> {
-        let is_announced =
-            (self.summary.announcement).is_some_and(|it| it.0 == self.network_number);
-        (self.summary.retirement).filter(|it| it.successor.is_some() && !is_announced)
+        let cursor = Timestamp(self.get_network(self.network_number).timestamp_ms);
+        let is_id_taken = (self.get_announcement()).is_some_and(|it| cursor < it.slot_end);
+        let is_needed = self.get_announcement_slot_end().is_none() && !is_id_taken;
+        (self.summary.retirement).filter(|it| it.successor.is_some() && is_needed)
     }
 
-    /// Any transfer with the announcement's tag counts, or a thief could take that id in every slot and so
-    /// keep the successor from paying.
+    /// Returns the end of the slot in which the log has announced the key's own cutover, or an earlier one.
+    pub fn get_announcement_slot_end(&self) -> Option<Timestamp> {
+        let (announcement, own) = (self.get_announcement()?, self.summary.retirement?);
+        (announcement.cutover? <= own.cutover).then_some(announcement.slot_end)
+    }
+
+    fn get_announcement(&self) -> Option<Announcement> {
+        (self.summary.announcement).filter(|it| it.network_number == self.network_number)
+    }
+
     pub fn apply_announcement(&mut self, height: Height, transfer: TransferRef) {
-        self.summary.announcement = Some((self.network_number, height));
         let announced = Retirement::parse_announcement(transfer.get_memo());
+        if self.get_announcement_slot_end().is_none() {
+            self.summary.announcement = Some(Announcement {
+                network_number: self.network_number,
+                height,
+                slot_end: Timestamp(self.get_slot_end_ms(transfer.get_id().get_created_ms())),
+                cutover: announced.map(|it| it.cutover),
+            });
+        }
         let Some(Retirement {
             cutover,
             successor: Some(successor),

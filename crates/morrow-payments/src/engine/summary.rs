@@ -14,7 +14,7 @@ use super::errors::UnconfirmedCursor;
 use super::trust::{GenerationStart, StoredTrust};
 use crate::Timestamp;
 use crate::id::Tag;
-use crate::rotation::{LateTransfers, Retirement};
+use crate::rotation::{Announcement, LateTransfers, Retirement};
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
 /// gateway too.
@@ -27,6 +27,11 @@ pub const HAS_LOST_BLOCKS: u32 = 4;
 pub const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
 /// The file's gateway stores no receipts, so it needs none of another copy's payments either.
 pub const OMITS_RECEIPTS: u32 = 16;
+/// Release 0.5.0 has read the log, and may have kept no trace of an announcement.
+pub const MAY_LACK_ANNOUNCEMENT: u32 = 32;
+/// A generation has withdrawn blocks from the key's cutover on. The successor's ids from those can become
+/// valid again, so the key stays retired also while block time is before the cutover.
+pub const HAS_WITHDRAWN_CUTOVER: u32 = 64;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
@@ -65,11 +70,14 @@ pub struct Summary {
     /// Set in a backup until it sends a row of a file. Its original may have rows in flight.
     pub is_backup: bool,
     /// The inode and the creation time of the file that has stored this summary. A copy has others.
+    /// `None` after a conversion, or a restore in place.
     pub file_identity: Option<(u64, u64)>,
-    /// The number of the network and the height at which the log has announced the key's cutover.
-    pub announcement: Option<(u32, Height)>,
+    /// The first announcement that stops the key by its own cutover, or else the latest one.
+    pub announcement: Option<Announcement>,
     /// The earliest announced cutover. It only stops payments, so a thief cannot keep the key from being replaced.
     pub announced_cutover: Option<Timestamp>,
+    /// The reference window of the successor's gateway. It applies once the key is retired, unless it has its own.
+    pub successor_window_ms: Option<u64>,
     /// The generations that have replaced a sibling which the file had entered. Each has its network's number,
     /// and the first height of either of the two.
     pub replacing_generations: Vec<(u32, GenerationStart)>,
@@ -254,6 +262,7 @@ impl Summary {
             file_identity: None,
             announcement: None,
             announced_cutover: None,
+            successor_window_ms: None,
             replacing_generations: Vec::new(),
             reuse_ignored_until_ms: 0,
             unfinished_rows: RangeMap::new(),

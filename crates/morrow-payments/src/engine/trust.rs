@@ -57,6 +57,8 @@ impl Engine {
                 .iter()
                 .rfind(|it| it.height == height);
             let kept_end_ms = gap.map(|it| it.times_ms.start);
+            self.keep_passed_cutover();
+            kept_end_ms.inspect(|it| self.end_unrecorded_attempts(*it));
             self.list_attempts_as_lost(kept_end_ms)?;
             self.record_replaced_generation(&rows, &table, height);
             let new_rows = table
@@ -70,7 +72,8 @@ impl Engine {
             self.keep_unexpired_ids(payments, table.get_last_row().min_timestamp_ms);
             kept_end_ms.inspect(|it| self.withdraw_forgotten_payments(*it));
             self.settled_transfers.clear();
-            (self.summary.announcement).take_if(|it| it.0 == self.network_number && it.1 >= height);
+            (self.summary.announcement)
+                .take_if(|it| it.network_number == self.network_number && it.height >= height);
             self.get_cursor().withdraw_blocks(height);
         }
         let rows = table.get_later_rows().to_vec();

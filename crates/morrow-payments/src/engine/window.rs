@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use super::summary::{OMITS_RECEIPTS, STORES_RECEIPTS};
 use super::{Engine, Entry, RowBounds};
 use crate::account::LogGap;
 use crate::id::{Tag, get_tag};
@@ -21,8 +22,32 @@ pub const MIN_REFERENCE_WINDOW: Duration = Duration::from_secs(600);
 pub(super) const MAX_CREATION_LEAD_MS: u64 = 300_000;
 
 impl Engine {
+    pub(super) fn get_reference_window_ms(&self) -> Option<u64> {
+        let inherited = (self.summary.successor_window_ms)
+            .filter(|_| self.find_passed_cutover(Timestamp(0)).is_some());
+        self.summary.reference_window_ms.or(inherited)
+    }
+
+    /// Only a service sets a window, so a file that has had none, as after a rebuild, may lack that of its key.
+    fn may_have_window(&self) -> bool {
+        (self
+            .summary
+            .reference_window_ms
+            .or(self.summary.successor_window_ms))
+        .is_some()
+            || !(self.get_network(self.network_number)).has_flag(STORES_RECEIPTS | OMITS_RECEIPTS)
+    }
+
+    /// Returns whether `row` is older than the forgotten payments. Naming or restoring it has moved it
+    /// behind later rows.
+    pub(super) fn is_forgotten(&self, row: &Entry) -> bool {
+        row.network_number == self.network_number
+            && row.unfinished_file.is_none()
+            && self.get_last_block_ms(row.id) < self.summary.forgotten_before_ms
+    }
+
     pub fn can_forget_payments(&self) -> bool {
-        self.summary.reference_window_ms.is_some() || self.summary.forgotten_before_ms > 0
+        self.get_reference_window_ms().is_some() || self.summary.forgotten_before_ms > 0
     }
 
     /// Returns a refusal if the absence of a payment does not show that a request from `origin` is new.
@@ -71,20 +96,22 @@ impl Engine {
         };
         // A request is sent until its window ends, and ordered until that slot ends.
         let slot_ms = self.account.schedule.get_length_ms();
-        let is_outside_window = self.summary.reference_window_ms.is_some_and(|window_ms| {
+        let is_outside_window = self.get_reference_window_ms().is_some_and(|window_ms| {
             // A payment can be much later than its request, as after an outage or a generation.
             (entry.created).is_some_and(|it| it.0.abs_diff(created_ms) > window_ms)
                 || is_created_before(window_ms.saturating_add(slot_ms))
-                // A later request is another one, and would outlast the memory of this payment. The rule for
-                // files has a stricter test.
-                || (end_ms + MAX_CREATION_LEAD_MS < created_ms
-                    && origin.get_file_time().is_none())
                 || (entry.created != Some(Timestamp(created_ms))
                     && self.may_repay_other_use(end_ms, created_ms, window_ms))
         });
+        // A later request is another one, and would outlast the memory of this payment. The rule for
+        // files has a stricter test.
+        let is_later_request = end_ms + MAX_CREATION_LEAD_MS < created_ms
+            && origin.get_file_time().is_none()
+            && self.may_have_window();
         let may_follow_forgotten_payment = Some(created_ms) < self.get_first_known_creation_ms()
             && is_created_before(MIN_REFERENCE_WINDOW.as_millis() as u64);
         let is_reused = is_outside_window
+            || is_later_request
             || may_follow_forgotten_payment
             || self
                 .has_other_payment_since(entry, created_ms.saturating_sub(MAX_CREATION_LEAD_MS))?;
@@ -132,7 +159,7 @@ impl Engine {
     }
 
     pub(super) fn forget_old_payments(&mut self) -> Result<()> {
-        let Some(window_ms) = self.summary.reference_window_ms else {
+        let Some(window_ms) = self.get_reference_window_ms() else {
             return Ok(());
         };
         let cursor = self.get_network(self.network_number);

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use morrow_client::{Client, ClientError, FollowConfig, TransferLister, get_unix_ms, is_recent};
-use morrow_types::{Height, LogHeader, LogPosition, Network, Receipt};
+use morrow_types::{Height, LogHeader, LogPosition, Network, Receipt, TransferPage};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::announcement::{UnreadAnnouncement, check_passed_announcement};
 use super::continuity::{check_continuity, is_refusal};
 use super::pruning::check_pruned;
 use super::{Failure, Head, MAX_UNCHECKED_GAP, Progress};
@@ -55,6 +56,8 @@ pub struct LogFollower {
     stores_receipts: bool,
     progress: watch::Sender<Progress>,
     lister: TransferLister,
+    /// See [`crate::account::Account::get_listed_announcer`].
+    announcer_lister: Option<TransferLister>,
     /// The start of the next page, unless it must be read from the record.
     next: Option<LogPosition>,
     /// The validators' latest height, and when the page that needed it was committed.
@@ -77,6 +80,8 @@ impl LogFollower {
     ) -> Self {
         Self {
             lister: TransferLister::new(client.clone(), state_file.get_sender()),
+            announcer_lister: (state_file.account.get_listed_announcer())
+                .map(|it| TransferLister::new(client.clone(), it)),
             client,
             state_file,
             stores_receipts,
@@ -122,7 +127,9 @@ impl LogFollower {
         loop {
             if let Err(error) = self.read_next_page().await {
                 (self.next, self.advanced_at, self.latest_height) = (None, None, None);
-                let needs_user = error.is::<BlockUnavailable>() || is_refusal(&error);
+                let needs_user = error.is::<BlockUnavailable>()
+                    || error.is::<UnreadAnnouncement>()
+                    || is_refusal(&error);
                 let message = format!("{error:#}").into();
                 if needs_user {
                     // The user may now skip blocks. If this fails, the mark prevents that.
@@ -150,7 +157,11 @@ impl LogFollower {
     async fn read_next_page(&mut self) -> Result<()> {
         let start = match self.next {
             Some(position) => position,
-            None => read_cursor(&self.state_file).await?,
+            None => {
+                // The future is large, and only a converted file needs it.
+                Box::pin(check_passed_announcement(&self.client, &self.state_file)).await?;
+                read_cursor(&self.state_file).await?
+            }
         };
         if self.state_file.account.is_master() {
             return self.download_blocks(start.height).await;
@@ -158,7 +169,7 @@ impl LogFollower {
         // The first payment needs the latest block, and must not wait for the next one.
         let waits_for_block = self.next.is_some();
         let was_blocked = std::mem::take(&mut self.was_blocked);
-        match self.lister.list_page(start, waits_for_block).await {
+        match self.list_page(start, waits_for_block).await {
             Ok(page) => {
                 self.commit_page(Page {
                     start,
@@ -181,6 +192,25 @@ impl LogFollower {
                 }
             }
         }
+    }
+
+    /// Like [`TransferLister::list_page`], and adds the transfers of any listed announcer.
+    async fn list_page(
+        &mut self,
+        start: LogPosition,
+        waits_for_block: bool,
+    ) -> Result<TransferPage, ClientError> {
+        let mut page = self.lister.list_page(start, waits_for_block).await?;
+        let mut next = start;
+        while let Some(lister) = self.announcer_lister.as_mut().filter(|_| next < page.end) {
+            let announcements = lister.list_page(next, true).await?;
+            if announcements.end == next {
+                return Err(ClientError::UnconfirmedListing);
+            }
+            page.receipts.extend(announcements.receipts);
+            next = announcements.end;
+        }
+        Ok(page)
     }
 
     /// Returns whether a listing has failed because of an outage or of a source that lies.
@@ -232,7 +262,7 @@ impl LogFollower {
                 Ok(block) => block.context("the block stream ended")?,
                 Err(error) if height <= self.fetch_latest_header().await?.height => {
                     return match check_pruned(&self.client, height).await {
-                        Ok(()) => Err(error).context(BlockUnavailable(height)),
+                        Ok(_) => Err(error).context(BlockUnavailable(height)),
                         Err(cause) => Err(error).context(cause),
                     };
                 }
@@ -328,11 +358,19 @@ impl LogFollower {
                 Ok((
                     engine.get_cursor().next_height,
                     engine.find_blocking_condition()?,
-                    engine.needs_service_mark(),
-                    engine.get_unannounced_retirement(),
+                    [engine.needs_service_mark(), engine.has_unstored_cutover()],
+                    (
+                        engine.get_unannounced_retirement(),
+                        engine.get_announcement_slot_end(),
+                    ),
                 ))
             });
-        let (next_height, blocking_condition, needs_mark, unannounced_retirement) = job.await?;
+        let (next_height, blocking_condition, [needs_mark, needs_commit], announcement) =
+            job.await?;
+        if needs_commit {
+            self.state_file.execute(|_| Ok(())).await?;
+        }
+        let (unannounced_retirement, announcement_slot_end) = announcement;
         if needs_mark && blocking_condition.is_none() && matches!(is_latest, Ok(true)) {
             self.state_file.execute(Engine::add_service_mark).await?;
         }
@@ -381,6 +419,7 @@ impl LogFollower {
             live_page,
             failure,
             unannounced_retirement,
+            announcement_slot_end,
         });
         Ok(())
     }

@@ -13,6 +13,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+pub use announcement::check_skipped_announcement;
 use anyhow::{Result, anyhow, bail};
 use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;
@@ -77,6 +78,8 @@ pub struct Progress {
     pub failure: Option<Failure>,
     /// Set if the key has a successor, and the blocks that were read do not say so.
     pub unannounced_retirement: Option<Retirement>,
+    /// See [`crate::engine::Engine::get_announcement_slot_end`].
+    pub announcement_slot_end: Option<Timestamp>,
 }
 
 pub struct LogReader {

@@ -1,15 +1,19 @@
 //! Finds the blocks that the listed nodes have pruned. Only a node's own report counts, because a
 //! failed request says nothing about its blocks.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use morrow_client::{Client, Connector};
+use morrow_crypto::PublicKey;
 use morrow_types::Height;
 use tokio::time::timeout;
 
 const GAP_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+const INDEX_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 const ADVICE: &str = "no block was skipped, because a listed node may still have it. Run the same command again, or remove a node that is gone for good from the list";
 
 /// What a node reports about its blocks from some height on.
@@ -46,13 +50,52 @@ pub async fn find_first_height(client: &Client, next_height: Height) -> Result<H
     Ok(header.await.context(ADVICE)?.height)
 }
 
-/// Succeeds if some node answers, and none that does stores `height`.
-pub async fn check_pruned(client: &Client, height: Height) -> Result<()> {
-    let reports = query_nodes(client, height)
-        .collect::<Vec<_>>()
-        .await
-        .into_iter()
-        .flatten();
+/// What the listed nodes' sender indexes say about one sender.
+pub struct IndexReports<'a> {
+    /// The nodes that have a transfer of it.
+    pub holders: Vec<&'a Connector>,
+    /// The failure of a node that has not answered.
+    pub result: Result<()>,
+}
+
+/// Asks every listed node for a transfer of `sender` in or before `heights`, which may be pruned.
+pub async fn query_sender_indexes(
+    client: &Client,
+    sender: PublicKey,
+    heights: Range<Height>,
+) -> IndexReports<'_> {
+    let query_index = async |connector| {
+        // The index may lack the first heights of the log.
+        for start in [Height(1), heights.start] {
+            // A node refuses alike if it has a pruned transfer and if it lacks the index. An unused sender
+            // tells the two apart.
+            let unused = PublicKey(rand::random());
+            let end = Connector::find_idle_end(connector, unused, start..heights.end).await?;
+            if connector.find_idle_end(sender, start..end).await? < end {
+                return Ok(Some(connector));
+            }
+        }
+        anyhow::Ok(None)
+    };
+    let mut reports = IndexReports {
+        holders: Vec::new(),
+        result: Ok(()),
+    };
+    let queries = (client.get_connectors()).map(|it| timeout(INDEX_QUERY_TIMEOUT, query_index(it)));
+    for result in join_all(queries).await {
+        match result.map_err(anyhow::Error::from).flatten() {
+            Ok(holder) => reports.holders.extend(holder),
+            Err(error) => reports.result = Err(error.context(ADVICE)),
+        }
+    }
+    reports
+}
+
+/// Succeeds if some node answers, and none that does stores `height`. Returns whether all have answered.
+pub async fn check_pruned(client: &Client, height: Height) -> Result<bool> {
+    let results = query_nodes(client, height).collect::<Vec<_>>().await;
+    let is_complete = results.iter().all(Result::is_ok);
+    let reports = results.into_iter().flatten();
     let lowest = reports
         .min_by_key(|it| it.first_height)
         .context("no validator could be reached")?;
@@ -62,7 +105,7 @@ pub async fn check_pruned(client: &Client, height: Height) -> Result<()> {
         lowest.connector.get_url(),
         lowest.first_height
     );
-    Ok(())
+    Ok(is_complete)
 }
 
 /// Returns whether any node reports that it lacks `height` and has later blocks.

@@ -75,11 +75,13 @@ impl<'a> PaymentRun<'a> {
     /// Gives every order a status, at the latest shortly after the timeout, counted from `started_at`.
     pub async fn pay_orders(&mut self, started_at: Instant) -> Result<()> {
         if !self.predecessors.is_empty() {
+            let was_announced = self.predecessors.iter().all(PredecessorLog::is_announced);
             // The future is large, and most keys do not need it.
             Box::pin(self.check_predecessors(started_at)).await?;
-            let logs = Vec::from_iter(self.predecessors.iter().map(|it| &it.log));
-            // An outdated copy may have paid until the announcement.
-            if self.announce_cutovers(&logs, started_at).await {
+            // An outdated copy can pay until the end of the announcement's slot.
+            if !was_announced && self.has_open_orders() {
+                let logs = Vec::from_iter(self.predecessors.iter().map(|it| &it.log));
+                self.announce_cutovers(&logs, started_at).await;
                 Box::pin(self.check_predecessors(started_at)).await?;
             }
         }

@@ -18,15 +18,30 @@ impl PredecessorLog {
     /// Returns whether the state file has every payment that the key will ever make.
     pub fn is_complete(&self) -> bool {
         let progress = self.log.watch_progress().borrow().clone();
-        !progress.needs_user() && progress.get_block_time() >= self.cutover
+        !progress.needs_user() && progress.get_block_time() >= self.get_end(&progress)
+    }
+
+    /// Returns whether the log is known to need no announcement of the cutover.
+    pub fn is_announced(&self) -> bool {
+        let progress = self.log.watch_progress().borrow().clone();
+        progress.head.is_some() && progress.unannounced_retirement.is_none()
+    }
+
+    /// Returns the block time from which no copy of the key pays. One with an outdated key file may have
+    /// signed in the slot of a late announcement.
+    fn get_end(&self, progress: &Progress) -> Timestamp {
+        (progress.announcement_slot_end).map_or(self.cutover, |it| it.max(self.cutover))
     }
 
     /// It does not wait for a cutover that is more than the timeout away.
     async fn wait_until_complete(&self, started_at: Instant) -> Result<(), UnknownResult> {
-        let (predecessor, cutover) = (self.log.state_file.get_sender(), self.cutover);
+        let predecessor = self.log.state_file.get_sender();
         let timeout_ms = self.log.get_timeout().as_millis() as u64;
         let wait = self.log.wait_for_progress(|progress| {
-            let remaining_ms = cutover.0.saturating_sub(progress.get_block_time().0);
+            let remaining_ms = self
+                .get_end(progress)
+                .0
+                .saturating_sub(progress.get_block_time().0);
             progress.head.is_some() && !(1..=timeout_ms).contains(&remaining_ms)
         });
         self.log.run_with_timeout(started_at, wait).await;
@@ -46,7 +61,7 @@ impl PredecessorLog {
                 ..
             } => Err(UnknownResult::BeforeCutover {
                 predecessor,
-                cutover,
+                cutover: self.get_end(&progress),
             }),
             _ => Err(UnknownResult::LogUnavailable(describe())),
         }
@@ -81,18 +96,11 @@ impl<'a> PaymentRun<'a> {
     }
 
     /// Waits until the log has the cutover of each of `logs`, or gives the open orders an unknown result.
-    /// Returns whether one was missing.
-    pub(super) async fn announce_cutovers(
-        &mut self,
-        logs: &[&LogReader],
-        started_at: Instant,
-    ) -> bool {
-        let mut was_missing = false;
+    pub(super) async fn announce_cutovers(&mut self, logs: &[&LogReader], started_at: Instant) {
         for log in logs {
             if !(log.needs_announcement(&log.watch_progress().borrow()) && self.has_open_orders()) {
                 continue;
             }
-            was_missing = true;
             // The future is large, and a key needs it once.
             let result = log
                 .run_with_timeout(started_at, Box::pin(log.announce_cutover()))
@@ -106,7 +114,6 @@ impl<'a> PaymentRun<'a> {
                 )));
             }
         }
-        was_missing
     }
 
     async fn find_recorded_payments(&mut self) -> Result<()> {

@@ -196,40 +196,53 @@ fn loss_in_a_replaced_sibling_does_not_let_a_forgotten_request_pay_again() {
     scenario.assert_window_conflict(&request);
 }
 
+/// Orders the announcement of a cutover at `cutover`, and returns its retirement.
+fn announce_cutover(scenario: &mut Scenario, cutover: Timestamp) -> Retirement {
+    let account = Account::new(&scenario.key, &scenario.validators.network).unwrap();
+    let retirement = Retirement {
+        cutover,
+        successor: Some(PublicKey([2; 32])),
+    };
+    let slot = account.schedule.get_slot(scenario.validators.clock_ms);
+    let attempt = crate::decision::Attempt {
+        id: account.schedule.derive_id(slot, &account.cutover_tag),
+        is_recorded: false,
+        is_exact: false,
+        needs_proof: false,
+    };
+    let order = retirement.create_announcement(&account).unwrap();
+    (scenario.validators.received).push(account.sign_order(&order, attempt).unwrap());
+    scenario.advance_time(1);
+    retirement
+}
+
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_copy_that_skips_the_announcement_stops_at_the_cutover() {
-    for is_skipped in [false, true] {
-        let mut scenario = Scenario::new(None);
-        let cutover = Timestamp(scenario.validators.clock_ms);
-        let account = Account::new(&scenario.key, &scenario.validators.network).unwrap();
-        let retirement = Retirement {
-            cutover,
-            successor: Some(PublicKey([2; 32])),
-        };
-        let attempt = crate::decision::Attempt {
-            id: (account.schedule)
-                .derive_id(account.schedule.get_slot(cutover.0), &account.cutover_tag),
-            is_recorded: false,
-            is_exact: false,
-            needs_proof: false,
-        };
-        let order = retirement.create_announcement(&account).unwrap();
-        (scenario.validators.received).push(account.sign_order(&order, attempt).unwrap());
-        scenario.validators.append_block(1, || true);
-        if is_skipped {
-            let height = Height(scenario.validators.log.len() as u64 + 1);
-            Process::start(account, &scenario.version)
-                .run_transaction(&mut scenario.version, |it| it.skip_blocks(height).unwrap());
-        }
-        scenario.advance_time(MINUTE_MS);
-        let actual = scenario.run_job(|it| it.find_passed_cutover(Timestamp(0)));
-        assert!(
-            actual.is_some() || is_skipped,
-            "the announcement was not applied"
-        );
-        assert!(actual.is_some(), "known issue: the copy goes on paying");
-    }
+fn second_successor_announces_an_earlier_cutover_in_the_next_slot() {
+    let mut scenario = Scenario::new(None);
+    let cutover = Timestamp(scenario.validators.clock_ms + 20 * MINUTE_MS);
+    let first = announce_cutover(&mut scenario, Timestamp(cutover.0 + 600 * MINUTE_MS));
+    let (copy, second) = (scenario.version.clone(), Retirement { cutover, ..first });
+    let get_unannounced = |it: &mut Engine| it.get_unannounced_retirement();
+    scenario.run_job(|it| it.set_retirement(second)).unwrap();
+    assert_eq!(scenario.run_job(get_unannounced), None);
+    scenario.advance_time(6 * MINUTE_MS);
+    assert_eq!(scenario.run_job(get_unannounced), Some(second));
+    announce_cutover(&mut scenario, cutover);
+    let slot_end = scenario.run_job(|it| it.get_announcement_slot_end());
+
+    // Further announcements, as of a thief, delay the successor no longer.
+    scenario.advance_time(20 * MINUTE_MS);
+    announce_cutover(&mut scenario, cutover);
+    assert_eq!(scenario.run_job(get_unannounced), None);
+    assert_eq!(
+        scenario.run_job(|it| it.get_announcement_slot_end()),
+        slot_end
+    );
+    scenario.version = copy;
+    assert_eq!(
+        scenario.run_job(|it| it.find_passed_cutover(Timestamp(0))),
+        Some(cutover)
+    );
 }
 
 #[test]
@@ -632,4 +645,107 @@ fn attempt_whose_blocks_are_skipped_after_a_generation_is_unknown_and_not_lost()
     );
     assert_eq!(scenario.list_losses(), [("a".to_owned(), true)]);
     assert_eq!(scenario.run_job(|it| it.list_attempts().unwrap().len()), 1);
+}
+
+#[test]
+fn key_stays_retired_when_a_generation_starts_before_its_cutover() {
+    for (ahead_ms, expected) in [(20 * MINUTE_MS, false), (60 * MINUTE_MS, true)] {
+        let mut scenario = Scenario::new(None);
+        let correct_ms = scenario.validators.clock_ms;
+        let retirement = Retirement {
+            cutover: Timestamp(correct_ms + 40 * MINUTE_MS),
+            successor: Some(PublicKey([2; 32])),
+        };
+        (scenario.run_job(|it| it.set_retirement(retirement))).unwrap();
+        scenario.advance_time(ahead_ms);
+        scenario.validators.clock_ms = correct_ms;
+        scenario.validators.start_generation(1, 10 * MINUTE_MS);
+        let cutover = scenario.run_job(|it| it.find_passed_cutover(Timestamp(0)));
+        assert_eq!(cutover.is_some(), expected);
+    }
+}
+
+#[test]
+fn predecessor_without_a_window_takes_that_of_its_successor_at_the_cutover() {
+    let mut scenario = Scenario::new(None);
+    scenario.pay_order(&scenario.create_request("rent"));
+    let cutover = Timestamp(scenario.validators.clock_ms + 40 * MINUTE_MS);
+    scenario.run_job(|engine| {
+        (engine.set_retirement(Retirement::new(engine.account.schedule, cutover, cutover)))
+            .unwrap();
+        engine.summary.successor_window_ms = Some(WINDOW_MS);
+        engine.set_receipt_storage(true);
+    });
+    scenario.advance_time(30 * MINUTE_MS);
+    scenario.assert_reuse_conflict(&scenario.create_request("rent"));
+    // The key's own requests need no creation time.
+    scenario.pay_order(&create_order("other"));
+    scenario.advance_time(40 * MINUTE_MS);
+    let request = scenario.create_request("rent");
+    let state = scenario.run_job(|it| find_state(it, &request.reference, request.origin).unwrap());
+    assert_eq!(state, Some(ReferenceState::Absent));
+}
+
+#[test]
+fn rebuilt_file_answers_a_later_request_only_once_a_gateway_has_set_no_window() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let first = scenario.create_request("rent");
+    let settlement = scenario.pay_order(&first);
+    scenario.version = Version::new(Summary::new(scenario.key.public_key()));
+    scenario.advance_time(40 * MINUTE_MS);
+    let second = scenario.create_request("rent");
+    scenario.assert_reuse_conflict(&second);
+    assert_eq!(scenario.get_settlement(&first), settlement);
+    scenario.run_job(|it| it.set_receipt_storage(true));
+    assert_eq!(scenario.get_settlement(&second), settlement);
+}
+
+#[test]
+fn repeat_at_another_copy_does_not_postpone_the_reuse_of_a_reference() {
+    let mut scenario = Scenario::new(Some(WINDOW_MS));
+    let (copy, first) = (scenario.version.clone(), scenario.create_request("rent"));
+    scenario.pay_order(&first);
+    scenario.version = copy;
+    scenario.advance_time(9 * MINUTE_MS);
+    scenario.pay_order(&scenario.create_request("other"));
+    scenario.get_settlement(&first);
+    scenario.advance_time(14 * MINUTE_MS);
+    scenario.assert_window_conflict(&first);
+    scenario.pay_order(&scenario.create_request("rent"));
+}
+
+#[test]
+fn spelling_that_has_competed_for_an_id_is_pending_like_any_attempt() {
+    let mut scenario = Scenario::new(None);
+    let [first, mut second] = ["INV-1", "inv-1"].map(create_order);
+    scenario.send_order(&first);
+    scenario.send_order(&second);
+    let policy = PaymentPolicy::new(Some([].into()), BTreeMap::new(), false);
+    let decision = scenario.run_job(|it| decide_order(it, &second).unwrap());
+    assert!(matches!(
+        decision.apply_policy(&second, &policy),
+        Decision::Send(_)
+    ));
+    second.payment.amount += 1;
+    assert!(matches!(
+        scenario.send_order(&second),
+        Decision::Refused {
+            refusal: Refusal::PendingWithOtherContents(_),
+            ..
+        }
+    ));
+}
+
+#[test]
+fn generation_does_not_revive_the_unrecorded_attempts_of_kept_blocks() {
+    for (lost_count, expected) in [(1, false), (2, true)] {
+        let mut scenario = Scenario::new(None);
+        let until_ms = scenario.validators.clock_ms + 6 * MINUTE_MS;
+        scenario.run_job(|it| it.get_cursor().unrecorded_until_ms = until_ms);
+        (0..2).for_each(|_| scenario.advance_time(10 * MINUTE_MS));
+        scenario.validators.start_generation(lost_count, MINUTE_MS);
+        // The file enters the generation, and reads none of its blocks.
+        scenario.validators.log.pop();
+        assert_eq!(scenario.run_job(|it| it.may_lack_attempts()), expected);
+    }
 }

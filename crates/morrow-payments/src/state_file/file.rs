@@ -144,15 +144,24 @@ impl Database {
             "its format version is {version}, expected at most {FORMAT_VERSION}"
         );
         let directory = SyncOnDrop(File::open(real_path.with_file_name(""))?);
-        // Leaving rollback mode erases the only sign of a backup, so this file keeps it until the commit.
-        let first_open_path = real_path.with_added_extension("first-open");
-        if header.is_unused_or_backup() && is_alone {
-            if !first_open_path.try_exists()? {
-                File::create(&first_open_path)?;
+        // Leaving rollback mode erases the only sign of a backup, and a new stamp that of a restore in
+        // place, so these files keep them until the commit.
+        let signs = [
+            ("first-open", header.is_unused_or_backup()),
+            ("restored", !lock_file.lists_stamp(&header)),
+        ];
+        let mut sign_paths = [None, None];
+        for ((extension, is_seen), sign_path) in signs.into_iter().zip(&mut sign_paths) {
+            let path = real_path.with_added_extension(extension);
+            if is_seen && is_alone {
+                if !path.try_exists()? {
+                    File::create(&path)?;
+                }
+                directory.0.sync_all()?;
             }
-            directory.0.sync_all()?;
+            *sign_path = (is_alone && path.try_exists()?).then_some(path);
         }
-        let is_first_open = is_alone && first_open_path.try_exists()?;
+        let [is_first_open, is_restored] = sign_paths.each_ref().map(Option::is_some);
         enable_write_ahead_log(&connection)?;
         if is_alone {
             let stamp = lock_file.add_stamp(&Header::read_from(claim.get_descriptor())?)?;
@@ -195,7 +204,11 @@ impl Database {
             let migrated_paths = file.run_transaction(|engine| {
                 engine.summary.is_backup |=
                     is_first_open && engine.summary.current_network.is_some();
-                engine.summary.file_identity.get_or_insert(identity);
+                engine.summary.file_identity.take_if(|_| is_restored);
+                // A used file without an identity may be a copy, also one from an earlier release.
+                if engine.summary.current_network.is_none() {
+                    engine.summary.file_identity.get_or_insert(identity);
+                }
                 if is_adopted {
                     engine.adopt_network();
                 } else if let (None, Some(id)) = (engine.summary.current_network, marked_id) {
@@ -209,8 +222,8 @@ impl Database {
                 migration::copy_pending_files(path, engine)
             })?;
             migrated_paths.iter().try_for_each(fs::remove_file)?;
-            if is_first_open {
-                fs::remove_file(&first_open_path)?;
+            for sign_path in sign_paths.iter().flatten() {
+                fs::remove_file(sign_path)?;
                 sync_parent_directory(&real_path)?;
             }
             ended_segments

@@ -120,6 +120,8 @@ impl LockFile {
             0 => false,
             // Formats 4 and 5 had this length, and the current application id, while they were open.
             1 => header.has_legacy_application_id() || version >= FIRST_STAMPED_VERSION,
+            // Release 0.3.0 writes no stamp. Its closed files and backups are in rollback mode.
+            _ if version == 4 => header.is_in_rollback_mode(),
             _ => !self.lists_stamp(header),
         };
         if !header.is_database() || is_replaced || header.is_in_rollback_mode() {
@@ -159,7 +161,7 @@ impl LockFile {
     }
 
     /// `VACUUM INTO` also increments the schema version, so only its mode distinguishes that copy.
-    fn lists_stamp(&self, header: &Header) -> bool {
+    pub fn lists_stamp(&self, header: &Header) -> bool {
         let schema_version = header.get_field(SCHEMA_VERSION_RANGE);
         let mut stamps = (self.stamps.as_chunks().0.iter()).map(|it| u32::from_be_bytes(*it));
         !header.is_in_rollback_mode()

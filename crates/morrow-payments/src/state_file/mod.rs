@@ -267,20 +267,24 @@ impl StateFile {
         self.threads.append_attempts(Vec::new()).await?;
         self.execute(move |engine| {
             engine.set_service_id(service_id);
-            engine.summary.reference_window_ms =
-                reference_window.map(|it| u64::try_from(it.as_millis()).unwrap_or(u64::MAX));
-            if !stores_receipts {
-                engine.summary.unchecked_receipt_rows = 0..0;
-            } else if !engine.get_cursor().has_flag(summary::STORES_RECEIPTS) {
-                let summary = &mut engine.summary;
-                summary.unchecked_receipt_rows = summary.first_row_id..summary.next_row_id;
-            }
-            engine
-                .get_cursor()
-                .set_flag(summary::STORES_RECEIPTS, stores_receipts);
-            engine
-                .get_cursor()
-                .set_flag(summary::OMITS_RECEIPTS, !stores_receipts);
+            engine.summary.reference_window_ms = reference_window.map(convert_to_ms);
+            engine.set_receipt_storage(stores_receipts);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Gives the file of a predecessor the settings of [`Self::start_service`] for its successor. The
+    /// predecessor's own service may still run, so this removes none of its receipts or payments.
+    pub async fn inherit_settings(
+        &self,
+        stores_receipts: bool,
+        reference_window: Option<Duration>,
+    ) -> Result<()> {
+        self.execute(move |engine| {
+            engine.summary.successor_window_ms = reference_window.map(convert_to_ms);
+            let has_stored = engine.get_cursor().has_flag(summary::STORES_RECEIPTS);
+            engine.set_receipt_storage(stores_receipts || has_stored);
             Ok(())
         })
         .await
@@ -401,4 +405,8 @@ impl StateFile {
     ) -> Result<T> {
         self.submit_job(Durability::Optional, job).await
     }
+}
+
+fn convert_to_ms(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
 }

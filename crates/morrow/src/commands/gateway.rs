@@ -66,7 +66,7 @@ pub struct Arguments {
     #[arg(long)]
     no_stored_receipts: bool,
     /// Forget payments after this time, such as 24h. Each request then needs created_at, and an older
-    /// one is refused [default: keep them for ever]
+    /// one gets its receipt or a conflict [default: keep them for ever]
     #[arg(long, value_name = "DURATION", value_parser = parse_window)]
     reference_window: Option<Duration>,
     #[command(flatten)]
@@ -120,6 +120,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
         },
     };
     let state_file = files.state_file.clone();
+    let predecessor_files = Vec::from_iter(files.iter_state_files().skip(1).cloned());
     let create_settings = move |client: Client, credentials, policy| Settings {
         payer: files.create_payer(client.clone(), config, policy),
         client,
@@ -131,9 +132,13 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     let start_service = async {
         let listener = retry_while_unavailable(bind).await?;
         // This comes last, because its settings apply to every process of the state file.
-        state_file
-            .start_service(!arguments.no_stored_receipts, arguments.reference_window)
-            .await?;
+        let (stores_receipts, window) = (!arguments.no_stored_receipts, arguments.reference_window);
+        for predecessor in &predecessor_files {
+            predecessor
+                .inherit_settings(stores_receipts, window)
+                .await?;
+        }
+        state_file.start_service(stores_receipts, window).await?;
         anyhow::Ok(listener)
     };
     let listener = tokio::select! {

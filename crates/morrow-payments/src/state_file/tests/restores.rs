@@ -126,6 +126,20 @@ async fn log_of_a_killed_release_0_4_does_not_apply_to_a_converted_backup() {
 }
 
 #[test]
+fn log_of_a_killed_release_0_3_applies_beside_a_later_lock_file() {
+    let fixture = Fixture::load(4);
+    fs::write(fixture.path.with_added_extension("lock"), [0x70; 4]).unwrap();
+    let writer = Connection::open(&fixture.path).unwrap();
+    (writer.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE logged (id)")).unwrap();
+    let killed = copy_open_files(&fixture);
+    drop(killed.open_state_file().unwrap());
+    (Connection::open(&killed.path)
+        .unwrap()
+        .execute_batch("SELECT * FROM logged"))
+    .unwrap();
+}
+
+#[test]
 fn rollback_journal_of_a_replaced_file_is_not_applied() {
     let (primary, standby) = (Fixture::load(4), Fixture::load(4));
     primary.run_transaction(|engine| {
@@ -253,13 +267,26 @@ async fn copy_of_a_closed_file_counts_as_a_backup_on_a_production_network() {
         .0;
     genesis.key_origin = morrow_types::KeyOrigin::Ceremony;
     genesis.validators[0].name = "bank".to_owned();
-    drop(fixture.open_state_file().unwrap());
-    fs::copy(&fixture.path, &copy.path).unwrap();
-    for (files, expected) in [(&fixture, false), (&copy, true), (&copy, false)] {
+    let take_backup_mark = async |files: &Fixture| {
         let state_file =
             StateFile::open(&files.path, &files.key, &genesis.to_network(), true).unwrap();
         state_file.synchronize_genesis(&genesis).await.unwrap();
         let job = state_file.execute(|it| Ok(std::mem::take(&mut it.summary.is_backup)));
-        assert_eq!(job.await.unwrap(), expected);
+        job.await.unwrap()
+    };
+    assert!(
+        take_backup_mark(&fixture).await,
+        "a converted file may be a copy"
+    );
+    let backup = fs::read(&fixture.path).unwrap();
+    fs::copy(&fixture.path, &copy.path).unwrap();
+    for (files, expected) in [(&fixture, false), (&copy, true), (&copy, false)] {
+        assert_eq!(take_backup_mark(files).await, expected);
     }
+    fs::write(&fixture.path, backup).unwrap();
+    assert!(
+        take_backup_mark(&fixture).await,
+        "a restore in place keeps the inode"
+    );
+    assert!(!take_backup_mark(&fixture).await);
 }

@@ -339,6 +339,33 @@ fn successors_need_no_token_of_a_predecessor() {
 }
 
 #[test]
+fn successor_announces_the_cutover_of_a_key_in_a_token() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let token = Token::create(&network);
+    let uri = token.generate_key("old", "");
+    let old = token.create_account("old", &format!("keygen --output old.key --pkcs11 {uri}"));
+    token.run_json(&old.format_single("r1", 1));
+    network.run_script(
+        "for name in listing download; do cp -p old.key $name.key; cp -p old.key.state $name.key.state; done",
+    );
+    let keygen = format!("keygen --output new.key {}", format_rotation("old"));
+    let new = token.create_account("new", &keygen);
+    network.run_json(&(new.format_single("r2", 2) + " --timeout 120"));
+    for (name, flags) in [
+        ("listing.key", String::new()),
+        ("download.key", network.get_node_flag(1)),
+    ] {
+        let command = old.format_single("r2", 2).replace("old.key", name);
+        assert_failure(
+            &token.run_client(&format!("{command} {flags}")),
+            1,
+            "has been replaced",
+        );
+    }
+    old.assert_paid(&network, [1]);
+}
+
+#[test]
 fn stalled_token_fails_a_payment_at_its_timeout() {
     let network = TestNetwork::start(&[]);
     let token = Token::create(&network);

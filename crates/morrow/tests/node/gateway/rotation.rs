@@ -1,5 +1,7 @@
 //! A retry across the replacement of a key pays nothing.
 
+use std::collections::BTreeSet;
+
 use morrow_payments::Timestamp;
 
 use super::*;
@@ -218,7 +220,9 @@ fn successor_stops_once_its_predecessor_has_paid_after_the_cutover() {
 
 fn count_announcements(network: &TestNetwork) -> usize {
     let transfers = network.read_ordered_transfers();
-    transfers.iter().filter(|it| is_announcement(it)).count()
+    // A single key sends each one twice, with the same id.
+    let announcements = transfers.iter().filter(|it| is_announcement(it));
+    BTreeSet::from_iter(announcements.map(|it| it["id"].as_str())).len()
 }
 
 #[test]
@@ -236,6 +240,54 @@ fn outdated_copy_repeats_no_payment_of_the_successor() {
     assert_eq!(count_announcements(&network), 1);
     let summary = network.run_json(&new.format_command("reconcile", ""));
     assert_eq!(summary[0]["paid_count"], 2);
+}
+
+#[test]
+fn successor_pays_only_once_the_ids_from_before_a_late_announcement_have_expired() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let [_, new] = replace_key_without_its_copy(&network);
+    network.run_json(&(new.format_single("r1", 1) + " --receipt receipt.json"));
+    let receipt: Value = serde_json::from_slice(&network.read_file("receipt.json")).unwrap();
+    let transfers = network.read_ordered_transfers();
+    let announcement = transfers.iter().find(|it| is_announcement(it)).unwrap();
+    let id: morrow_types::TransferId = announcement["id"].as_str().unwrap().parse().unwrap();
+    let last_ms = *network
+        .get_network()
+        .get_id_range(id.get_created_ms())
+        .end();
+    assert!(receipt["header"]["timestamp_ms"].as_u64().unwrap() > last_ms);
+}
+
+#[test]
+fn outdated_copy_skips_no_announcement() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let cutover = Timestamp(morrow_client::get_unix_ms() + 3_600_000);
+    let keys = [
+        ("single", "", ""),
+        ("master", " --accounts", " --account a"),
+    ];
+    for (name, keygen_flag, submit_flag) in keys {
+        let flags = format!("--genesis genesis.json{keygen_flag}");
+        let old = Account::generate_with_flags(&network, name, &flags);
+        network.run_script(&format!(
+            "cp -p {name}.key {name}-copy.key; cp -p {name}.key.state {name}-copy.key.state"
+        ));
+        let flags = format_rotation_at(name, cutover) + keygen_flag;
+        Account::generate_with_flags(&network, &format!("{name}-new"), &flags);
+        network.run_json(&(old.format_single("r1", 1) + submit_flag));
+    }
+    let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
+    network.read_blocks(0, height);
+    prune_blocks(&mut network, 4, height);
+    for (name, ..) in keys {
+        let skip = format!("reconcile --directory . --key {name}-copy.key --skip-pruned 1");
+        for flags in [String::new(), network.get_node_flag(1)] {
+            let output = network.run_client(&format!("{skip} {flags}"));
+            assert_failure(&output, 1, "has been replaced");
+        }
+        network.run_script(&format!("cp {name}.key {name}-copy.key"));
+        network.run_json(&skip);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Backups and restarts of a gateway's state file.
 
+use morrow_payments::{Order, Origin, Payer, Payment, Timestamp};
 use rusqlite::{Connection, OpenFlags};
 
 use super::*;
@@ -334,4 +335,82 @@ fn first_gateway_stores_the_receipts_of_earlier_files() {
     wait_until("every receipt is stored", || {
         connection.query_one(COUNT_RECEIPTS, (), |row| row.get(0)) == Ok(1500)
     });
+}
+
+#[test]
+fn earlier_receipt_is_not_given_up_while_a_listed_node_is_unreachable() {
+    let mut network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = Account::generate(&network, "bank");
+    let height = network.run_json(&account.write_rows(&network, [1]))[0]["height"].as_u64();
+    prune_blocks(&mut network, 1, height.unwrap());
+    network.run_json(&account.format_command("reconcile", ""));
+    let flags = [0, crate::support::TWIN].map(|it| network.get_node_flag(it));
+    let mut gateway = GatewayProcess::spawn(&network, &account, 0, &flags.join(" "));
+    wait_until("the first fetch ends", || {
+        gateway.read_log().contains("earlier payments")
+    });
+    gateway.stop(Signal::TERM);
+    let _gateway = GatewayProcess::start(&network, &account, "");
+    let connection = Connection::open(&account.state_path).unwrap();
+    wait_until("the receipt is stored", || {
+        connection.query_one(COUNT_RECEIPTS, (), |row| row.get(0)) == Ok(1)
+    });
+}
+
+#[test]
+fn gateway_of_a_successor_stores_the_receipts_of_its_predecessor() {
+    let network = TestNetwork::start(&[]);
+    let old = Account::generate(&network, "old");
+    network.run_json(&old.write_rows(&network, 1..=3));
+    let cutover = Timestamp(morrow_client::get_unix_ms() + 3_600_000);
+    let flags = format!("--genesis genesis.json --predecessor old.key --cutover {cutover}");
+    let new = Account::generate_with_flags(&network, "new", &flags);
+    let _gateway = GatewayProcess::spawn(&network, &new, 0, "");
+    let connection = Connection::open(&old.state_path).unwrap();
+    wait_until("every receipt is stored", || {
+        connection.query_one(COUNT_RECEIPTS, (), |row| row.get(0)) == Ok(3)
+    });
+}
+
+#[test]
+fn two_million_attempts_shed_new_references_without_an_outage() {
+    let network = TestNetwork::start(&["--transfer-lifetime-ms", "3600000"]);
+    let mut accounts = (0..).map(|index| Account::generate(&network, &format!("bank-{index}")));
+    let account = (accounts.find(|it| it.get_remaining_slot_ms(&network) > 1_800_000)).unwrap();
+    let create_order = |amount: u64| Order {
+        reference: format!("r{amount}").parse().unwrap(),
+        payment: Payment {
+            receiver: morrow_crypto::PublicKey([0xab; 32]),
+            amount,
+            currency: "EUR".parse().unwrap(),
+            memo: "é".into(),
+        },
+        origin: Origin::Program,
+        is_repeat_allowed: false,
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let state_file = account.open_state_file(&network, &format!("{}.key.state", account.name));
+        let payer = Payer::new(
+            network.create_client(),
+            state_file.unwrap(),
+            Default::default(),
+        );
+        payer.read_log().await.unwrap();
+        // One poll queues the job that records the attempts, and signs nothing.
+        let mut payment = Box::pin(payer.pay_orders((1..=2_000_000).map(create_order).collect()));
+        assert!(futures::poll!(&mut payment).is_pending());
+        let attempts = payer.get_state_file().remove_expired_attempts().await;
+        assert_eq!(attempts.unwrap().len(), 2_000_000);
+    });
+    let gateway = GatewayProcess::start(&network, &account, "");
+    let body = format_payment(2_000_001);
+    gateway
+        .client
+        .assert_error(PAYMENT, &body, 429, "overloaded");
+    // A repeat is sent, and its payment leaves room for one new reference.
+    for reference_number in [1, 2_000_001] {
+        gateway
+            .client
+            .pay_until_acknowledged(reference_number..=reference_number);
+    }
 }
