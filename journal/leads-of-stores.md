@@ -25,6 +25,16 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | A cut in `dkg card` leaves no `origin`. | [Fixed](bugs/interrupted-card-lacks-origin.md). Its test was not run without the fix. |
 | A restored data directory with `documents/` stays readable by all. | That name no longer marks the directory as shared. |
 | `propose --allow-history-loss` needs `--remove`, although an error recommends it without. | It no longer does. |
+| After a restart, a validator said `pruned` for archived blocks. | [Fixed](bugs/unmounted-archive-answers-pruned.md) |
+| A full volume, an unpruned observer or a slow clock fills an empty store. | [Fixed](bugs/step-one-defeats-empty-archive-check.md) |
+| Read errors at a start set the sender index aside for good. | [Fixed](bugs/read-errors-drop-sender-index.md) |
+| An interrupted export leaves a temporary file. | [Fixed](bugs/interrupted-export-leaves-file.md) |
+| A joiner logged an error of its backup. | [Fixed](bugs/joiner-logs-backup-error.md) |
+| With an archive, a start without free inodes prunes nothing. A start needs the store below 256 MiB, even with a lower `disk_stop_mib`. | It now uploads in both cases, and needs the store only below its own threshold. See `start_without_free_inodes_uploads_if_it_can_and_needs_no_store`. A full quota still relies on the reserve. |
+| A slow store times out on one large object for good. | [Fixed](bugs/slow-store-fails-large-objects.md) |
+| The frames after a damaged one are not restored. | [Fixed](bugs/damaged-frame-hides-later-blocks.md) |
+| The erasure skips recent temporary copies. | [Fixed](bugs/recent-temporary-secret-survives.md) |
+| `HTTP_PROXY` gets the requests for a loopback store. | [Fixed](bugs/proxy-gets-loopback-uploads.md) |
 
 ## Corrected texts, without a test
 
@@ -33,6 +43,8 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | A short failure to unseal advises deleting a pending share. | The message now says to repeat the command first. |
 | A generation silently cancels a scheduled change. | It must, because the change names its parent epoch. `recover install` and the manual now say so. |
 | The documented `tar` truncates the previous backup, and neither it nor the sealing example syncs. | Both examples now sync, and the backup replaces the earlier one only when it is complete. |
+| Object Lock needs a checksum header, and a write-once store refuses a new `coverage`. | The library's source takes `AWS_CHECKSUM_ALGORITHM`, and the manual now names both needs. No such bucket was tried. |
+| The unit passes no `AWS_*` variables, they are read once, and a machine without CA certificates cannot start. | The manual now says so. |
 
 ## Refuted, or intended
 
@@ -47,8 +59,4 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 
 ## Not tried
 
-- A start on a volume without inodes prunes nothing if it has an archive, and relies on the reserve.
-- An object store below 7 Mbit/s may time out on one large object for good. Amazon's Object Lock needs a checksum header.
-- After a lost index, the frames that follow a damaged one are not restored from their object.
-- The erasure skips temporary copies of a secret that are younger than 60 s, and may not return to them.
 - `restore_proposal` uses version 0, so it fails for a member with a proposal of its own.

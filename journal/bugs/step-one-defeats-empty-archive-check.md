@@ -13,6 +13,14 @@
 
 **Cost.** On a halted network, such a node cannot begin a new archive. `morrow archive upload` can.
 
-**Not covered.** A start on a full volume uploads regardless, because it could not prune otherwise. So does an observer that has pruned nothing, whose archive a validator may read with `signer`. An outdated copy of a store is not empty, and cannot be told from the current one.
+**Three gaps,** which a model then found by reading:
 
-**Tests.** `empty_store_stays_empty_until_the_log_has_a_new_block` and `run_on_a_backup_does_not_fill_an_empty_store_before_prepare`.
+| Gap | Fix |
+|---|---|
+| A clock far behind made an old block look new. | A validator also needs the answers of a quorum with intact votes, and an observer a source that has them. |
+| An observer that had pruned nothing uploaded at once, and a validator may read its archive with `signer`. | It waits for such a source too, but not for a new block: it must upload and prune while it fetches years of history. |
+| A start on a full volume uploaded regardless. | It refuses an empty store if `archived-heights` shows earlier uploads. A first archive can still free a full disk. |
+
+**Not covered.** An outdated copy of a store is not empty, and cannot be told from the current one.
+
+**Tests.** `empty_store_stays_empty_until_the_log_has_a_new_block`, `run_on_a_backup_does_not_fill_an_empty_store_before_prepare`, `slow_clock_and_unpruned_observer_fill_no_empty_store_before_prepare` and `start_beside_an_empty_store_denies_no_archived_block_and_begins_no_archive`.

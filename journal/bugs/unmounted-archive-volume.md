@@ -10,7 +10,7 @@
 
 **Fix.** Writes need positive evidence: a generation's directory, the operator's file `new-archive`, or the file `awaits-first-upload`, which the node creates with a new archive key. It deletes both once there are objects.
 At first they were one file. A model then showed that a first start before the mount left it below the mount point, so the node's own file no longer overrides the record of an upload.
-A record of another path permits a new archive too. It is in the data directory, and beside the key if possible, because a first version refused a wipe that came with a new URL. Reads go on, so a loss is reported.
+A record of another path permits a new archive too. It is in the data directory, and beside the key if possible, because a first version refused a wipe that came with a new URL. Reads [fail too](unmounted-archive-answers-pruned.md).
 
 **Rejected.** Relying on the record in the key directory, which may be read-only, and is lost with the machine. Refusing an old key with an empty data directory, without the new file, would stop a node that is wiped before its first upload.
 

@@ -72,6 +72,8 @@ pub(crate) struct State {
     /// The heights that were ever seen in the store. It never shrinks, so that a lookup in lost
     /// objects answers `busy`, and not `pruned`.
     pub covered: RangeSet<u64>,
+    /// The heights that an earlier run has seen in the store.
+    earlier_covered: RangeSet<u64>,
     /// The heights in the latest read of the coverage. Only these can count as a copy.
     pub recorded: RangeSet<u64>,
     /// The heights that a scrub has found in the store, although the coverage lacks them.
@@ -152,6 +154,35 @@ impl Archive {
             None if state.is_loaded => Ok(state.covered.clone()),
             None => Err(StoreError::NotLoaded),
         }
+    }
+
+    /// Returns the covered heights, and those that an earlier run had covered. No answer may call
+    /// them pruned, because a store that finds nothing may only be the wrong one.
+    pub fn get_expected_heights(&self) -> Result<RangeSet<u64>> {
+        Ok(&self.get_covered_heights()? | &self.lock_state().earlier_covered)
+    }
+
+    /// Returns the expected heights, each with its generation, for a later run.
+    pub fn list_expected_heights(&self) -> Vec<(Digest, Range<u64>)> {
+        let expected = self.get_expected_heights().unwrap_or_default();
+        Vec::from_iter(self.generations.iter().flat_map(|(heights, id)| {
+            (self.clip_heights(&expected, heights).into_iter()).map(|it| (*id, it))
+        }))
+    }
+
+    /// Takes an earlier run's [`Self::list_expected_heights`], without the heights that were abandoned since.
+    pub fn add_expected_heights(&self, earlier: &[(Digest, Range<u64>)]) {
+        for (heights, id) in self.generations.iter() {
+            let ranges = earlier.iter().filter(|it| it.0 == *id && !it.1.is_empty());
+            let added = self.clip_heights(&ranges.map(|it| it.1.clone()).collect(), heights);
+            self.lock_state().earlier_covered.extend(added);
+        }
+    }
+
+    /// Returns whether the coverage lacks heights that an earlier run had covered.
+    pub fn lacks_expected_heights(&self) -> Result<bool> {
+        let covered = self.get_covered_heights()?;
+        Ok(!subtract_heights(&self.lock_state().earlier_covered, &covered).is_empty())
     }
 
     /// Returns the covered heights that await a repair.

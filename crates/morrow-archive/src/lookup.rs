@@ -24,6 +24,20 @@ impl Archive {
         id: &TransferId,
         search_from: impl FnOnce(Height) -> Lookup,
     ) -> Result<Lookup> {
+        // The coverage only grows, so this must precede the search.
+        let is_incomplete = self.lacks_expected_heights()?;
+        match self.search_covered_heights(sender, id, search_from)? {
+            Lookup::Pruned if is_incomplete => Ok(Lookup::Incomplete),
+            lookup => Ok(lookup),
+        }
+    }
+
+    fn search_covered_heights(
+        &self,
+        sender: &PublicKey,
+        id: &TransferId,
+        search_from: impl FnOnce(Height) -> Lookup,
+    ) -> Result<Lookup> {
         let covered = self.get_covered_heights()?;
         let mut search = Search {
             archive: self,

@@ -23,8 +23,8 @@ pub struct Publisher {
     /// is damage, which the scrub repairs from the intact objects.
     record_lock: Mutex<()>,
     pub(crate) awaited_epochs: Mutex<RangeSet<u64>>,
-    /// The arguments of [`Self::defer_first_object`], for as long as they apply.
-    deferral: Mutex<Option<(BlockReader, u64)>>,
+    /// The argument of [`Self::defer_first_object`], for as long as it applies.
+    deferral: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
 }
 
 impl Publisher {
@@ -40,20 +40,18 @@ impl Publisher {
         }
     }
 
-    /// Keeps an empty store empty until `blocks` has a block with at least `min_timestamp_ms`.
+    /// Keeps an empty store empty until `is_network_running` returns true.
     ///
     /// After a disaster, an unmounted volume or a wrong URL can hide later blocks than any disk has.
     /// A recovery notices that only while the store is empty.
-    pub fn defer_first_object(&self, blocks: BlockReader, min_timestamp_ms: u64) {
+    pub fn defer_first_object(&self, is_network_running: impl Fn() -> bool + Send + 'static) {
         *self.deferral.lock().unwrap_or_else(PoisonError::into_inner) =
-            Some((blocks, min_timestamp_ms));
+            Some(Box::new(is_network_running));
     }
 
     fn check_deferral(&self) -> Result<()> {
         let mut deferral = self.deferral.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some((blocks, min_timestamp_ms)) = &*deferral
-            && (blocks.read_header(blocks.get_height()).ok().flatten())
-                .is_none_or(|it| it.header.timestamp_ms < *min_timestamp_ms)
+        if (deferral.as_ref()).is_some_and(|is_network_running| !is_network_running())
             && !self.archive.has_any_generation()?
         {
             return Err(StoreError::EmptyStore);

@@ -168,16 +168,24 @@ impl Publisher {
                 let range = offset..offset + MAX_READ_BYTES;
                 bytes.extend_from_slice(&archive.store.read_range(&name, range)?);
             }
-            if let Ok(mut reader) = ArchiveReader::new(Cursor::new(bytes), &archive.network)
-                && reader.seek_to_height(Height(gap.start)).is_ok()
-            {
-                // This only adds their group keys. Without a needed one, the import fails.
-                reader.verify_handovers(&archive.network, verifier).ok();
-                let chunks = std::iter::from_fn(|| reader.read_chunk().ok()?);
-                match self.import_blocks(gap, chunks, verifier.clone(), handovers) {
-                    Err(StoreError::Chain(_)) => {}
-                    result => result?,
+            let Ok(mut reader) = ArchiveReader::new(Cursor::new(bytes), &archive.network) else {
+                continue;
+            };
+            // This only adds their group keys. Without a needed one, the import fails.
+            reader.verify_handovers(&archive.network, verifier).ok();
+            let mut height = gap.start;
+            // The blocks after a damaged frame may have no other copy.
+            while height < gap.end {
+                let heights = height..gap.end;
+                if reader.seek_to_height(Height(height)).is_ok() {
+                    let chunks = std::iter::from_fn(|| reader.read_chunk().ok()?)
+                        .inspect(|it| height = it.certified.header.height.0);
+                    match self.import_blocks(heights, chunks, verifier.clone(), handovers) {
+                        Err(StoreError::Chain(_)) => {}
+                        result => result?,
+                    }
                 }
+                height += 1;
             }
         }
         Ok(())

@@ -239,7 +239,8 @@ pub fn finish_erasures(key_directory: &KeyDirectory) -> Result<()> {
     process_all(paths, |path| delete_secret(&path))
 }
 
-fn erase_temporary_files(key_directory: &KeyDirectory) -> Result<()> {
+/// Deletes the files that killed commands have left. It skips a recent one, so it must be repeated.
+pub fn erase_temporary_files(key_directory: &KeyDirectory) -> Result<()> {
     let mut directories = list_share_directories(key_directory)?;
     let root_path = key_directory.get_path()?;
     directories.extend([get_card_directory(key_directory), root_path.clone()]);

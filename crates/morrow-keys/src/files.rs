@@ -1,5 +1,6 @@
 //! Creates files durably and without overwriting, and keeps secret files private to their owner.
 
+use std::ffi::OsStr;
 use std::fs::{File, Permissions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -8,6 +9,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use morrow_storage::create_directory;
 use tempfile::NamedTempFile;
+
+/// The characters that follow the prefix of a temporary name.
+const RANDOM_NAME_LENGTH: usize = 6;
 
 /// Creates a file and its missing directories durably. Fails if `path` exists.
 pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
@@ -26,9 +30,41 @@ pub fn create_file_atomically<T>(
     mode: u32,
     write: impl FnOnce(&mut NamedTempFile) -> Result<T>,
 ) -> Result<T> {
+    create_with_prefix(path, ".tmp".as_ref(), mode, write)
+}
+
+/// Like [`create_file_atomically`], for a private file whose write is often interrupted. The temporary
+/// name begins with that of `path`, and a later call deletes it, which fails a concurrent one.
+pub fn create_large_file<T>(
+    path: &Path,
+    write: impl FnOnce(&mut NamedTempFile) -> Result<T>,
+) -> Result<T> {
+    let mut prefix = path.file_name().unwrap_or_default().to_owned();
+    prefix.push(".partial-");
+    // The creation reports an unusable directory.
+    let entries = std::path::absolute(path)?.with_file_name("").read_dir();
+    for entry in entries.into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        let suffix = (name.as_encoded_bytes()).strip_prefix(prefix.as_encoded_bytes());
+        if suffix.is_some_and(|it| it.len() == RANDOM_NAME_LENGTH) {
+            std::fs::remove_file(entry.path())
+                .with_context(|| format!("cannot delete {}", entry.path().display()))?;
+        }
+    }
+    create_with_prefix(path, &prefix, 0o600, write)
+}
+
+fn create_with_prefix<T>(
+    path: &Path,
+    prefix: &OsStr,
+    mode: u32,
+    write: impl FnOnce(&mut NamedTempFile) -> Result<T>,
+) -> Result<T> {
     let create = || {
         let directory = std::path::absolute(path)?.with_file_name("");
         let mut file = tempfile::Builder::new()
+            .prefix(prefix)
+            .rand_bytes(RANDOM_NAME_LENGTH)
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(&directory)?;
         let value = write(&mut file)?;

@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use morrow_core::ManagerSetup;
-use morrow_service::dependencies::retry_while_unavailable;
+use morrow_service::dependencies::{Unavailable, retry_while_unavailable};
 use morrow_service::signals::ReloadSignal;
 use morrow_service::sockets::bind_listener;
-use morrow_storage::{FileDisk, Opened};
+use morrow_storage::{FileDisk, Opened, StorageError};
 use morrow_types::KeyOrigin;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -127,27 +127,43 @@ async fn open_resources(
         spawn_blocking(|| config.map(open).transpose()).await?
     })
     .await?;
-    let open_storage = move || {
-        record_protocol_version(&setup.config, get_protocol_version());
-        let guard = DirectoryGuard::check_directory(
-            &setup.config,
-            disk.clone(),
-            &setup.network,
-            setup.index,
-        )?;
-        let mut opened = storage::open(disk, &setup, &guard, archive.as_ref())?;
-        guard.attach_log(&mut opened.vote_log)?;
-        if let Some(archive) = &archive
-            && opened.reader.lacked_votes_at_start()
+    let (guard, opened) = retry_while_unavailable(async || {
+        let (setup, disk, archive) = (setup.clone(), disk.clone(), archive.clone());
+        let result = spawn_blocking(move || open_storage(&setup, disk, archive.as_ref())).await?;
+        result.map_err(mark_unreadable_votes)
+    })
+    .await?;
+    Ok((listeners, guard, opened, archive))
+}
+
+/// Makes a start wait for a file that shows which votes it has cast.
+fn mark_unreadable_votes(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(StorageError::ReadFailed { file, cause, .. })
+            if file.starts_with("vote") || file.starts_with("directory-id") =>
         {
-            archive.defer_first_object(&opened.reader, &setup.network);
+            Unavailable::wrap_error(anyhow!(
+                "cannot read {file}: {cause}. It may be intact, so the start waits for it. If it stays unreadable, start once with --recover"
+            ))
         }
-        setup.keyring.sync_files(&setup.config_path, &setup.config);
-        // On a full volume, the first attempt fails, and opening the directory frees space.
-        record_protocol_version(&setup.config, get_protocol_version());
-        Ok((listeners, guard, opened, archive))
-    };
-    spawn_blocking(open_storage).await?
+        _ => error,
+    }
+}
+
+fn open_storage(
+    setup: &Setup,
+    disk: Arc<FileDisk>,
+    archive: Option<&OpenArchive>,
+) -> Result<(DirectoryGuard, Opened)> {
+    record_protocol_version(&setup.config, get_protocol_version());
+    let guard =
+        DirectoryGuard::check_directory(&setup.config, disk.clone(), &setup.network, setup.index)?;
+    let mut opened = storage::open(disk, setup, &guard, archive)?;
+    guard.attach_log(&mut opened.vote_log)?;
+    setup.keyring.sync_files(&setup.config_path, &setup.config);
+    // On a full volume, the first attempt fails, and opening the directory frees space.
+    record_protocol_version(&setup.config, get_protocol_version());
+    Ok((guard, opened))
 }
 
 struct Listeners {

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 
 use crate::error::{Result, ignore_damage};
 use crate::frame::{CHECKSUM_BYTES, add_checksum, strip_checksum};
-use crate::{Disk, DiskFile, DiskSpace, StorageError};
+use crate::{Disk, DiskFile, DiskSpace, StorageError, StrictDisk};
 
 /// The version of the files that this build writes in a data directory. It reads all earlier ones.
 pub const STORAGE_FORMAT_VERSION: u32 = 6;
@@ -64,6 +64,15 @@ impl Directory {
         Self {
             is_writable: false,
             ..self.clone()
+        }
+    }
+
+    /// Returns the same directory on a [`StrictDisk`].
+    pub fn to_strict(&self) -> Self {
+        let disk = StrictDisk(self.disk.clone());
+        Self {
+            is_writable: self.is_writable,
+            ..Self::new(disk, self.network, self.validator)
         }
     }
 

@@ -108,9 +108,18 @@ impl DirectoryIds {
         };
         match previous.read_recorded_ids()? {
             Some((previous_id, previous_serial)) => {
-                // An old id would make every emptied id directory look current.
-                let is_stale = self.is_record_missing()?
-                    && (self.data.read_id()?).is_some_and(|it| it.serial > previous_id.serial);
+                let is_stale = match self.data.read_id()? {
+                    // Both ids precede every vote serial, so the operator has deleted this one to
+                    // declare the log current. An id from before its last vote would void it.
+                    Some(data_id) if data_id == DirectoryId::default() => {
+                        read_log_serial(&self.data.directory)? > previous_serial
+                    }
+                    // An old id would make every emptied id directory look current.
+                    Some(data_id) => {
+                        self.is_record_missing()? && data_id.serial > previous_id.serial
+                    }
+                    None => false,
+                };
                 if previous_id.serial > id.serial && !is_stale {
                     self.keys.write_id(previous_id)?;
                 }

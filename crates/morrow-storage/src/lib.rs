@@ -68,8 +68,8 @@ pub use lost_blocks::{LOST_BLOCK_TIMEOUT, LostBlockTimer};
 #[cfg(feature = "simulation")]
 pub use memory::{DiskFault, MemoryDisk};
 pub use open::{
-    Opened, count_segments_to_rebuild, initialize, open, open_reader, open_verified,
-    open_verified_reader, read_epochs, read_evidence,
+    Opened, count_segments_to_rebuild, initialize, must_free_space, open, open_reader,
+    open_verified, open_verified_reader, read_epochs, read_evidence,
 };
 pub use options::{ArchiveLink, Options, SpaceLevel};
 pub use reader::BlockReader;

@@ -24,7 +24,7 @@ use crate::salvage::mark_unsalvaged_segments;
 use crate::sender_index::{index_lowest_blocks, truncate_runs};
 use crate::store::Store;
 use crate::vote_log::{VOTE_LOG_NAME, read_vote_log};
-use crate::{BlockReader, DataLog, Disk, Options, SpaceLevel, StorageError, VoteLog};
+use crate::{BlockReader, DataLog, Disk, DiskSpace, Options, SpaceLevel, StorageError, VoteLog};
 
 /// An open data directory. The disk is released when the last of its parts is dropped.
 pub struct Opened {
@@ -105,19 +105,17 @@ fn open_directory(
     is_quota_full: bool,
 ) -> Result<Opened> {
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
-    let stored_log = read_vote_log(&directory)?;
+    let stored_log = match options.requires_readable_votes {
+        true => read_vote_log(&directory.to_strict())?,
+        false => read_vote_log(&directory)?,
+    };
     let mut log = stored_log.clone();
     log.retain(|it| !(options.ignores_vote_floor && matches!(it, LogRecord::VoteFloor(_))));
     let evidence = Contents::<Evidence>::read(&directory)?;
     let epochs = Contents::<EpochRecord>::read(&directory)?;
     directory.sync()?;
-    let space = directory.get_space()?;
-    let is_exhausted = |options: Options| options.get_space_level(space) == SpaceLevel::Exhausted;
-    if is_quota_full
-        || is_exhausted(options)
-        || is_exhausted(Options::default())
-        || directory.count_free_inodes()? < RESERVED_INODE_COUNT
-    {
+    let (space, inode_count) = (directory.get_space()?, directory.count_free_inodes()?);
+    if is_quota_full || is_volume_full(space, inode_count, options) {
         while free_space(&directory, network, options, verifier, &epochs.records)? {}
     }
     let store = Arc::new(Store::new(directory.clone(), *network, options).with_verifier(verifier)?);
@@ -191,6 +189,19 @@ fn open_directory(
         unverified_evidence,
         unverified_epochs,
     })
+}
+
+/// Returns whether [`open`] prunes `disk` before its first write.
+pub fn must_free_space(disk: &impl Disk, options: Options) -> std::io::Result<bool> {
+    let (space, inode_count) = (disk.get_space()?, disk.count_free_inodes()?);
+    Ok(is_volume_full(space, inode_count, options))
+}
+
+fn is_volume_full(space: DiskSpace, free_inode_count: u64, options: Options) -> bool {
+    let is_exhausted = |options: Options| options.get_space_level(space) == SpaceLevel::Exhausted;
+    is_exhausted(options)
+        || is_exhausted(Options::default())
+        || free_inode_count < RESERVED_INODE_COUNT
 }
 
 /// Applies retention before the first write, and deletes temporary files and the reserve. Returns

@@ -61,6 +61,13 @@ impl VoteLog {
         Self::write_lost_marker(&Directory::new(disk, Digest::ZERO, None))
     }
 
+    /// Returns whether the log on `disk` is missing or marked as lost. It reads no file.
+    pub fn is_lost(disk: impl Disk + 'static) -> Result<bool> {
+        let directory = Directory::new(disk, Digest::ZERO, None);
+        Ok(directory.open_file(LOST_MARKER_NAME)?.is_some()
+            || directory.open_file(VOTE_LOG_NAME)?.is_none())
+    }
+
     /// Returns the records that a start would restore. It writes nothing, so the validator may be running.
     pub fn read_records(disk: impl Disk + 'static, network: &Network) -> Result<Vec<LogRecord>> {
         read_vote_log(&Directory::new(disk, network.id, None))

@@ -441,3 +441,34 @@ fn stream_takes_a_damaged_block_from_another_archive() {
     );
     fixture.read_output(&format!("{stream} damaged"), 1);
 }
+
+#[test]
+fn export_deletes_the_file_of_its_interrupted_run() {
+    let fixture = Fixture::new();
+    let list_names = || {
+        let entries = fixture.root.path().read_dir().unwrap();
+        std::collections::BTreeSet::from_iter(entries.map(|it| it.unwrap().file_name()))
+    };
+    std::fs::write(fixture.root.path().join("a.partial-notes"), "").unwrap();
+    let mut expected = list_names();
+    // SIGXFSZ ends it at its first write.
+    let status = std::process::Command::new("sh")
+        .args([
+            "-c",
+            "ulimit -c 0; ulimit -f 0; exec \"$@\"",
+            "sh",
+            env!("CARGO_BIN_EXE_morrow"),
+        ])
+        .args(format!("{EXPORT} --output a").split_whitespace())
+        .current_dir(fixture.root.path())
+        .output()
+        .unwrap()
+        .status;
+    assert_eq!(
+        (status.code(), list_names().len()),
+        (None, expected.len() + 1)
+    );
+    fixture.run(&format!("{EXPORT} --output a"), 0);
+    expected.insert("a".into());
+    assert_eq!(list_names(), expected);
+}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use morrow_archive::{StoreError, StoreFault};
+use morrow_storage::Lookup;
 use morrow_types::{Height, LogPosition};
 
 use crate::support::*;
@@ -134,8 +135,8 @@ fn rollback_of_the_whole_store_is_repaired() {
 #[test]
 fn empty_store_stays_empty_until_the_log_has_a_new_block() {
     let (chain, mut node) = (create_chain(1, 101), Node::new(Arc::default(), 1));
-    let start_ms = chain.get_block(101).certified.header.timestamp_ms;
-    (node.publisher).defer_first_object(node.storage.reader.clone(), start_ms);
+    let blocks = node.storage.reader.clone();
+    (node.publisher).defer_first_object(move || blocks.get_height() >= Height(101));
     node.follow_chain(&create_chain(1, 100), |_| ());
     node.run_repairer(Some(&chain));
     assert!(matches!(
@@ -149,8 +150,30 @@ fn empty_store_stays_empty_until_the_log_has_a_new_block() {
     node.upload_blocks(true).unwrap();
     assert_eq!(node.storage.reader.get_archived_height(), Height(101));
 
-    (node.publisher).defer_first_object(node.storage.reader.clone(), u64::MAX);
+    node.publisher.defer_first_object(|| false);
     node.follow_chain(&create_chain(1, 102), |_| ());
     node.upload_blocks(true).unwrap();
     assert_eq!(node.storage.reader.get_archived_height(), Height(102));
+}
+
+#[test]
+fn store_that_finds_nothing_after_a_restart_proves_no_pruning() {
+    let chain = create_chain(6, 140);
+    let mut node = Node::from_chain(&chain);
+    let transfer = chain.blocks.iter().find_map(|it| it.body.iter().next());
+    let (sender, id) = transfer.map(|it| (it.get_sender(), it.get_id())).unwrap();
+    let find_transfer =
+        |node: &Node| (node.archive.find_transfer(&sender, &id, |_| Lookup::Pruned)).unwrap();
+    let mut heights = node.archive.list_expected_heights();
+    node.store.inject_fault(StoreFault::Omission, 0..u64::MAX);
+    node.restart(1).unwrap();
+    node.archive.add_expected_heights(&heights);
+    assert_eq!(find_transfer(&node), Lookup::Incomplete);
+    assert_eq!(node.archive.list_expected_heights(), heights);
+
+    // The heights of another generation may have been abandoned.
+    heights[0].0 = morrow_crypto::Digest::ZERO;
+    node.restart(1).unwrap();
+    node.archive.add_expected_heights(&heights);
+    assert_eq!(find_transfer(&node), Lookup::Pruned);
 }

@@ -113,3 +113,27 @@ fn lookup_in_an_intact_directory_passes_any_lost_directories() {
         }
     }
 }
+
+#[test]
+fn blocks_after_a_damaged_frame_are_restored_from_their_object() {
+    let mut chain = create_chain(1, 0);
+    // Each block fills a frame.
+    for _ in 0..3 {
+        chain.add_batch(0, 1_000, morrow_types::MAX_MEMO_BYTES);
+        chain.add_block(1_000);
+    }
+    let mut node = Node::from_chain(&chain);
+    node.upload_blocks(true).unwrap();
+    flip_bit(&node.store, 2);
+    remove_object(&node.store, 2, ".index");
+    node.restart(1).unwrap();
+    node.archive.verify_heights(&(1..4)).unwrap();
+    (node
+        .publisher
+        .restore_from_store(&(1..4), &create_verifier(), &[]))
+    .unwrap();
+    assert_eq!(
+        [1, 2, 3].map(|it| can_read_block(&node.archive, it)),
+        [true, false, true]
+    );
+}

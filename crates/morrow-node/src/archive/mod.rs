@@ -7,6 +7,7 @@ mod peer_source;
 mod remote;
 mod repair;
 mod upload;
+mod upload_record;
 
 use std::ops::Range;
 use std::path::Path;
@@ -25,6 +26,7 @@ use self::mount_guard::{MountGuard, mark_new_archive};
 pub use self::peer_server::HistoryServer;
 pub use self::peer_source::{HistoryInbox, PeerSources};
 pub use self::remote::RemoteStore;
+use self::upload_record::UploadRecord;
 use crate::storage::Reader;
 
 /// The epochs that can have a handover.
@@ -45,6 +47,8 @@ pub struct OpenArchive {
     /// `None` if another node uploads.
     pub publisher: Option<Arc<Publisher>>,
     link: ArchiveLink,
+    /// `None` for a command, which has no data directory.
+    upload_record: Option<UploadRecord>,
     /// Set once the uploader has read the coverage, or has failed to.
     pub(crate) first_attempt: Arc<SetOnce<()>>,
 }
@@ -57,7 +61,10 @@ impl OpenArchive {
         genesis: &Genesis,
         sealing: Option<&SealingConfig>,
     ) -> Result<Self> {
-        Self::from_store(RemoteStore::new(&config.url)?, config, genesis, sealing)
+        let guard = (config.url.to_directory())
+            .map(|it| MountGuard::for_command(it).with_key_file(config.key_file.as_deref()));
+        let store = RemoteStore::new(&config.url)?.with_mount_guard(guard);
+        Self::from_store(store, config, genesis, sealing)
     }
 
     /// Like [`Self::open`], for the node that runs in `data_directory`.
@@ -75,7 +82,10 @@ impl OpenArchive {
             guard.record_new_key();
         }
         let store = RemoteStore::new(&config.url)?.with_mount_guard(guard);
-        Self::from_store(store, config, genesis, sealing)
+        let mut opened = Self::from_store(store, config, genesis, sealing)?;
+        let record = UploadRecord::load(data_directory, &config.url, &opened.archive);
+        opened.upload_record = Some(record);
+        Ok(opened)
     }
 
     /// Fails if a `file` archive is empty, although the node of `data_directory` has uploaded to it.
@@ -108,6 +118,7 @@ impl OpenArchive {
             publisher: key.map(|key| Arc::new(Publisher::new(archive.clone(), key))),
             archive,
             first_attempt: Arc::default(),
+            upload_record: None,
             link: ArchiveLink {
                 store_id: config.url.compute_store_id(),
                 first_height,
@@ -132,7 +143,7 @@ impl Reader {
     pub fn may_be_archived(&self, height: Height) -> bool {
         (self.archive.iter()).any(|archive| {
             archive
-                .get_covered_heights()
+                .get_expected_heights()
                 .ok()
                 .is_none_or(|it| it.contains(&height.0))
         })
@@ -140,8 +151,8 @@ impl Reader {
 
     /// Returns the lowest archived height from `height` on.
     pub fn find_archived_height(&self, height: Height) -> Option<Height> {
-        let covered = self.archive.as_ref()?.get_covered_heights().ok()?;
-        Some(Height(covered.overlapping(height.0..u64::MAX).next()?.start).max(height))
+        let expected = self.archive.as_ref()?.get_expected_heights().ok()?;
+        Some(Height(expected.overlapping(height.0..u64::MAX).next()?.start).max(height))
     }
 
     /// Returns the lowest height from `height` on whose block is stored, or is archived and not known

@@ -23,7 +23,8 @@ const NEW_KEY_NAME: &str = "awaits-first-upload";
 #[derive(Clone)]
 pub(super) struct MountGuard {
     archive_directory: PathBuf,
-    marker_path: PathBuf,
+    /// `None` for a command, which neither begins an archive in another directory nor writes a marker.
+    marker_path: Option<PathBuf>,
     /// A copy of the marker, which shows a change of the directory after a wipe.
     key_marker_path: Option<PathBuf>,
 }
@@ -44,8 +45,15 @@ pub(super) fn mark_new_archive(directory: &Path) {
 impl MountGuard {
     pub fn new(archive_directory: PathBuf, data_directory: &Path) -> Self {
         Self {
+            marker_path: Some(data_directory.join(MARKER_NAME)),
+            ..Self::for_command(archive_directory)
+        }
+    }
+
+    pub fn for_command(archive_directory: PathBuf) -> Self {
+        Self {
             archive_directory,
-            marker_path: data_directory.join(MARKER_NAME),
+            marker_path: None,
             key_marker_path: None,
         }
     }
@@ -58,70 +66,85 @@ impl MountGuard {
 
     /// Permits the first upload of a new key even if its directory is only created later.
     pub fn record_new_key(&self) {
-        write_marker(&self.marker_path, Path::new(""));
+        (self.marker_path.iter()).for_each(|it| write_marker(it, Path::new("")));
     }
 
     /// Fails if the directory has no objects, although the data directory records an upload to it.
     pub fn check_recorded_upload(&self) -> io::Result<()> {
-        match read_marker(&self.marker_path)?.as_ref() == Some(&self.archive_directory) {
+        match read_marker(self.marker_path.as_deref())?.as_ref() == Some(&self.archive_directory) {
             true => self.check_directory(),
             false => Ok(()),
         }
     }
 
+    /// Must precede a write. Records the first objects.
     pub fn check_directory(&self) -> io::Result<()> {
-        let (directory, marked_directory) =
-            (&self.archive_directory, read_marker(&self.marker_path)?);
-        let needs_marker = marked_directory.as_ref() != Some(directory);
-        let marked_directory = match (marked_directory, &self.key_marker_path) {
-            (None, Some(path)) => read_marker(path)?,
-            (marked_directory, _) => marked_directory,
-        };
-        let is_marked = marked_directory.as_ref() == Some(directory);
-        let (mut has_generation, mut permit_names) = (false, Vec::new());
-        for entry in directory.read_dir()? {
-            let name = entry?.file_name();
-            has_generation |= name.to_string_lossy().parse::<Digest>().is_ok();
-            permit_names.extend(
-                [NEW_ARCHIVE_NAME, NEW_KEY_NAME]
-                    .into_iter()
-                    .find(|it| name == *it),
-            );
+        let directory = &self.archive_directory;
+        if !self.check_objects()? {
+            return Ok(());
         }
-        let is_new = permit_names
-            .iter()
-            .any(|it| *it == NEW_ARCHIVE_NAME || !is_marked);
-        let permit_path = directory.join(NEW_ARCHIVE_NAME);
-        if has_generation {
-            if needs_marker {
-                (self.key_marker_path.iter().chain([&self.marker_path]))
-                    .for_each(|it| write_marker(it, directory));
+        if let Some(marker_path) = &self.marker_path
+            && read_marker(Some(marker_path))?.as_ref() != Some(directory)
+        {
+            (self.key_marker_path.iter().chain([marker_path]))
+                .for_each(|it| write_marker(it, directory));
+        }
+        // They would stay below the mount point if the objects moved to a volume of their own.
+        for path in [NEW_ARCHIVE_NAME, NEW_KEY_NAME].map(|it| directory.join(it)) {
+            if path.exists()
+                && let Err(error) = fs::remove_file(&path)
+            {
+                tracing::debug!(%error, "cannot delete {}", path.display());
             }
-            // They would stay below the mount point if the objects moved to a volume of their own.
-            for path in permit_names.iter().map(|it| directory.join(it)) {
-                if let Err(error) = fs::remove_file(&path) {
-                    tracing::debug!(%error, "cannot delete {}", path.display());
-                }
-            }
-        } else if !is_new && (is_marked || marked_directory.is_none()) {
-            let evidence = match is_marked {
-                true => "this node has uploaded to it",
-                false => "the archive key is not new",
-            };
-            return Err(io::Error::other(format!(
-                "{} has no objects, although {evidence}; mount its volume, or create the file {} if the archive is new or its objects are lost",
-                directory.display(),
-                permit_path.display()
-            )));
         }
         Ok(())
     }
+
+    /// Fails if a node's read has found no object only because the volume may be unmounted.
+    pub fn confirm_absence(&self) -> io::Result<()> {
+        match self.marker_path {
+            Some(_) => self.check_objects().map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns whether the directory has objects. Fails if it has none, and is not known to be new.
+    fn check_objects(&self) -> io::Result<bool> {
+        let directory = &self.archive_directory;
+        // The first upload writes a marker and deletes a permit only after its object, so this order
+        // sees one of them.
+        let marked_directory = match read_marker(self.marker_path.as_deref())? {
+            None => read_marker(self.key_marker_path.as_deref())?,
+            marked_directory => marked_directory,
+        };
+        let is_marked = marked_directory.as_ref() == Some(directory);
+        let is_changed = !is_marked && marked_directory.is_some() && self.marker_path.is_some();
+        let permit_path = directory.join(NEW_ARCHIVE_NAME);
+        let is_new = is_changed
+            || permit_path.try_exists()?
+            || (!is_marked && directory.join(NEW_KEY_NAME).try_exists()?);
+        for entry in directory.read_dir()? {
+            if (entry?.file_name().to_string_lossy().parse::<Digest>()).is_ok() {
+                return Ok(true);
+            }
+        }
+        let evidence = match (is_new, is_marked) {
+            (true, _) => return Ok(false),
+            (false, true) => "this node has uploaded to it",
+            (false, false) => "the archive key is not new",
+        };
+        Err(io::Error::other(format!(
+            "{} has no objects, although {evidence}; mount its volume, or create the file {} if the archive is new or its objects are lost",
+            directory.display(),
+            permit_path.display()
+        )))
+    }
 }
 
-fn read_marker(path: &Path) -> io::Result<Option<PathBuf>> {
-    match fs::read_to_string(path) {
+fn read_marker(path: Option<&Path>) -> io::Result<Option<PathBuf>> {
+    match path.map(fs::read_to_string).transpose() {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => Ok(Some(result?.into())),
+        result => Ok(result?.map(Into::into)),
     }
 }
 

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use crossbeam_channel::Sender;
-use morrow_archive::{EncodedObject, StoreError, Uploader};
+use morrow_archive::{Archive, EncodedObject, StoreError, Uploader};
 use morrow_storage::{
-    ArchiveLink, BlockReader, Disk, FileDisk, Options, SpaceLevel, StorageError, open_reader,
+    ArchiveLink, BlockReader, Disk, Options, SpaceLevel, StorageError, must_free_space, open_reader,
 };
 use morrow_types::Network;
 
-use super::{ALL_EPOCHS, OpenArchive, count_heights};
+use super::{ALL_EPOCHS, OpenArchive, UploadRecord, count_heights};
 use crate::clock::read_unix_ms;
 use crate::storage::Reader;
 use crate::threads::{Supervisor, ThreadClass};
@@ -54,10 +54,22 @@ impl FailureLog {
 impl OpenArchive {
     /// Must precede the threads of a node that may run on a backup. See
     /// [`morrow_archive::Publisher::defer_first_object`].
-    pub(crate) fn defer_first_object(&self, blocks: &BlockReader, network: &Network) {
+    ///
+    /// `has_quorum` returns whether a quorum with intact votes has answered, which no clock affects. With
+    /// `blocks`, their latest must also follow this call.
+    pub(crate) fn defer_first_object(
+        &self,
+        blocks: Option<BlockReader>,
+        network: &Network,
+        has_quorum: impl Fn() -> bool + Send + 'static,
+    ) {
+        let min_timestamp_ms = read_unix_ms() + network.parameters.clock_skew_ms;
+        let has_new_block = move |blocks: &BlockReader| {
+            (blocks.read_header(blocks.get_height()).ok().flatten())
+                .is_some_and(|it| it.header.timestamp_ms >= min_timestamp_ms)
+        };
         if let Some(publisher) = &self.publisher {
-            let min_timestamp_ms = read_unix_ms() + network.parameters.clock_skew_ms;
-            publisher.defer_first_object(blocks.clone(), min_timestamp_ms);
+            publisher.defer_first_object(move || has_quorum() && blocks.iter().all(has_new_block));
         }
     }
 
@@ -83,14 +95,19 @@ impl OpenArchive {
             })?;
         }
         let (archive, first_attempt) = (self.archive.clone(), self.first_attempt.clone());
+        let mut record = self.upload_record.clone();
         supervisor.spawn("archive-check", ThreadClass::Background, move || {
             let (mut log, mut updated_at) = (FailureLog::default(), None::<Instant>);
+            let mut record_warned_at = None;
             loop {
                 let mut result = Ok(());
                 if updated_at.is_none_or(|it| it.elapsed() >= COVERAGE_INTERVAL) {
                     result = archive.update_archived_heights(&reader.blocks);
                     updated_at = result.is_ok().then(Instant::now);
                     first_attempt.set(()).ok();
+                }
+                if let Some(record) = &mut record {
+                    update_record(record, &archive, &mut record_warned_at);
                 }
                 if result.is_ok()
                     && let Some(end_height) = reader.read(|it| it.find_expiry_height())
@@ -118,17 +135,14 @@ impl OpenArchive {
     /// uploads and verifies the oldest blocks, because the start must prune before it can write.
     pub(crate) fn prepare_directory(
         &self,
-        disk: Arc<FileDisk>,
+        disk: impl Disk + 'static,
         network: &Network,
         options: Options,
     ) -> Result<ArchiveLink> {
-        let space = disk.get_space()?;
-        if [options, Options::default()]
-            .iter()
-            .all(|it| it.get_space_level(space) != SpaceLevel::Exhausted)
-        {
+        if !must_free_space(&disk, options)? {
             return Ok(self.link);
         }
+        let is_exhausted = options.get_space_level(disk.get_space()?) == SpaceLevel::Exhausted;
         let blocks = open_reader(disk, network)?;
         let verify =
             || (self.archive).verify_stored_blocks(&blocks, blocks.get_height(), usize::MAX);
@@ -137,18 +151,51 @@ impl OpenArchive {
             // This finds the lost objects, which the uploads then replace.
             verify()?;
             if let Some(publisher) = self.publisher.clone() {
+                // The reason is that of `defer_first_object`, for which this start cannot wait.
+                if let Some(record) = self.upload_record.as_ref().filter(|it| it.has_uploads()) {
+                    ensure!(
+                        self.archive.has_any_generation()?,
+                        "the archive has no objects, although this node has uploaded some; check its URL, and mount its volume. To begin a new archive, delete {}",
+                        record.path.display()
+                    );
+                }
                 let mut uploader = Uploader::new(publisher, blocks.clone());
                 (0..START_OBJECT_COUNT).try_for_each(|_| uploader.upload_object(true).map(drop))?;
             }
-            verify()
+            Ok(verify()?)
         };
-        let height =
-            upload().context("the volume is full, and its oldest blocks cannot be uploaded")?;
+        let result =
+            upload().context("the volume is full, and its oldest blocks cannot be uploaded");
+        let height = match result {
+            Err(error) if !is_exhausted => {
+                tracing::warn!("{error:#}");
+                return Ok(self.link);
+            }
+            result => result?,
+        };
         Ok(ArchiveLink {
             verified_end_height: height.0,
             ..self.link
         })
     }
+}
+
+/// A full disk can free space only after a verification, so a failure must not prevent one.
+fn update_record(record: &mut UploadRecord, archive: &Archive, warned_at: &mut Option<Instant>) {
+    let result = record.save(archive);
+    let (path, is_incomplete) = (record.path.display(), archive.lacks_expected_heights());
+    if warned_at.is_some_and(|it| it.elapsed() < WARNING_INTERVAL) {
+        return;
+    } else if let Err(error) = result {
+        tracing::warn!(%error, "cannot write {path}");
+    } else if is_incomplete.unwrap_or(false) {
+        tracing::warn!(
+            "the archive lacks blocks that it had before this start, so requests for them fail; check its URL and its volume. If no node has them any more, stop this one and delete {path}"
+        );
+    } else {
+        return;
+    }
+    *warned_at = Some(Instant::now());
 }
 
 fn encode_objects(

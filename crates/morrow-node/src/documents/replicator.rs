@@ -83,7 +83,7 @@ pub fn spawn_replicator(
         inbox: inbox.clone(),
         update_count: 0,
         summary: None,
-        active_until: Instant::now(),
+        active_period: ActivePeriod(Instant::now()),
         insertion_times: BTreeMap::new(),
         store,
         applier,
@@ -104,6 +104,23 @@ pub fn spawn_replicator(
     Ok(inbox)
 }
 
+/// The time until which each step sends a summary and a query.
+struct ActivePeriod(Instant);
+
+impl ActivePeriod {
+    fn restart(&mut self, now: Instant) {
+        self.0 = now + ACTIVE_PERIOD;
+    }
+
+    fn poll_activity(&mut self, now: Instant, connected_peer_count: usize) -> bool {
+        // A validator that starts or returns must not wait for a peer's idle summary.
+        if connected_peer_count == 0 {
+            self.restart(now);
+        }
+        now < self.0
+    }
+}
+
 struct Replicator {
     store: Arc<DocumentStore>,
     applier: RecordApplier,
@@ -115,7 +132,7 @@ struct Replicator {
     /// The state of the store that `summary` describes.
     update_count: u64,
     summary: Option<Digest>,
-    active_until: Instant,
+    active_period: ActivePeriod,
     insertion_times: BTreeMap<DocumentKey, Instant>,
     snapshot: SnapshotCell,
     bulk: MeshHandle,
@@ -155,11 +172,8 @@ impl Replicator {
             }
         }
 
-        // A validator that starts or returns must not wait for a peer's idle summary.
-        if self.list_connected_peers().is_empty() {
-            self.active_until = Instant::now() + ACTIVE_PERIOD;
-        }
-        let is_active = Instant::now() < self.active_until;
+        let peer_count = self.list_connected_peers().len();
+        let is_active = self.active_period.poll_activity(Instant::now(), peer_count);
         inbox
             .summaries
             .lock()
@@ -221,7 +235,7 @@ impl Replicator {
         self.store.read_set(|set| {
             if set.get_update_count() != self.update_count {
                 (self.update_count, self.summary) = (set.get_update_count(), set.compute_summary());
-                self.active_until = Instant::now() + ACTIVE_PERIOD;
+                self.active_period.restart(Instant::now());
                 self.applier.apply_records(set);
                 (self.store).set_approved_changes(ChangeSummary::list_approved(set));
             }
@@ -245,5 +259,25 @@ impl Replicator {
         let envelope = Envelope::new(0, Message::Documents(message.into()));
         self.bulk.send(Destination::Peer(peer), envelope);
         self.bulk.flush();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_step_with_a_peer_sends_a_query_after_any_time_without_one() {
+        let mut now = Instant::now();
+        let mut period = ActivePeriod(now);
+        for _ in 0..2 {
+            for _ in 0..100 {
+                now += STEP_INTERVAL;
+                period.poll_activity(now, 0);
+            }
+            assert!(period.poll_activity(now + STEP_INTERVAL, 1));
+            now += ACTIVE_PERIOD;
+            assert!(!period.poll_activity(now, 1));
+        }
     }
 }

@@ -432,3 +432,18 @@ fn failed_write_of_the_group_keys_is_repeated() {
     keyring.write_group_keys(None);
     assert!(path.is_file());
 }
+
+#[test]
+fn temporary_copy_that_is_too_recent_for_an_erasure_is_erased_later() {
+    let directory = TestDirectory::create();
+    let (current, _) = directory.save_share(1);
+    let path = directory.directory.path().join(".tmpCopy");
+    morrow_keys::create_secret_file(&path, "morrow-sealed-1 share-0").unwrap();
+    let keyring = directory.load_keyring();
+    keyring.erase_retired_keys(&current);
+    keyring.repeat_failed_erasure();
+    let file = fs::File::open(&path).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    keyring.repeat_failed_erasure();
+    assert!(!path.exists());
+}

@@ -277,6 +277,12 @@ impl Starter<'_> {
     ) -> Result<HistoryInbox> {
         let inbox = HistoryInbox::default();
         if let Some(archive) = &self.archive {
+            if reader.blocks.lacked_votes_at_start() {
+                let snapshot = snapshot.clone();
+                let has_quorum = move || snapshot.get().status.is_network_height_known;
+                let blocks = Some(reader.blocks.clone());
+                archive.defer_first_object(blocks, &self.setup.network, has_quorum);
+            }
             let sources = Box::new(PeerSources {
                 snapshot,
                 control,

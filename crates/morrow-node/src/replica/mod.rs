@@ -159,9 +159,11 @@ impl Replica {
         })?;
         if let Some(archive) = &archive {
             // An observer cannot tell that it runs on a backup, and a validator can read its archive.
-            if reader.blocks.get_first_height() > Height(1) {
-                archive.defer_first_object(&reader.blocks, &network);
-            }
+            // A new one must upload and prune long before it reaches a new block.
+            let blocks = Some(reader.blocks.clone()).filter(|it| it.get_first_height() > Height(1));
+            let state = state.clone();
+            let has_quorum = move || state.has_current_source.load(Ordering::Relaxed);
+            archive.defer_first_object(blocks, &network, has_quorum);
             archive.spawn_uploader(&supervisor, reader.clone())?;
         }
         let scrub = move || reader.scrub_blocks(Limits::default().scrub_mib_per_second);
@@ -267,6 +269,7 @@ impl Replica {
     /// Records a height that the sources have reached. The replica is not ready below it.
     pub fn set_source_height(&self, height: Height) {
         *self.state.source_height.lock() = height;
+        (self.state.has_current_source).fetch_or(height < Height(u64::MAX), Ordering::Relaxed);
     }
 
     /// Returns whether the replica reports that it is at the end of the log.

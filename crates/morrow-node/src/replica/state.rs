@@ -24,6 +24,8 @@ pub struct ReplicaState {
     /// A height that the sources have reached, or the maximum until one has answered. The replica
     /// is not ready below it.
     pub source_height: Mutex<Height>,
+    /// Whether a source has claimed to be at the end of the log.
+    pub has_current_source: AtomicBool,
     /// The synced handovers.
     pub membership: Mutex<Membership>,
     pub is_read_stalled: AtomicBool,
@@ -48,6 +50,7 @@ impl ReplicaState {
             reader,
             progress: Mutex::default(),
             source_height: Mutex::new(Height(u64::MAX)),
+            has_current_source: AtomicBool::new(false),
             unavailable_gaps: Mutex::default(),
             membership: Mutex::new(membership),
             is_read_stalled: AtomicBool::new(false),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use morrow_storage::{DirectoryIds, Disk, FileDisk, StorageError, VoteLog, VoteSerial};
+use morrow_storage::{DirectoryIds, Disk, FileDisk, StorageError, StrictDisk, VoteLog, VoteSerial};
 use morrow_types::{GenerationEnd, LogRecord, MemberId, Network};
 use rustix::fs::{Access, access, statfs};
 
@@ -102,6 +102,7 @@ fn describe_failure(id_directory: &Path) -> String {
 
 impl DirectoryGuard {
     /// Voids the vote log on `disk` if the id directory records a later data directory or vote.
+    /// A read error proves neither, so it fails, unless the log is lost anyway.
     pub fn check_directory(
         config: &Config,
         disk: Arc<dyn Disk>,
@@ -120,9 +121,21 @@ impl DirectoryGuard {
         }));
         let key_directory = config.to_key_directory().get_path()?;
         let void_outdated_votes = || {
-            let ids = guard.open_ids()?;
+            let mut data_disk = guard.0.disk.clone();
+            if !VoteLog::is_lost(data_disk.clone())? {
+                data_disk = Arc::new(StrictDisk(data_disk));
+            }
+            let create_ids = |id_disk: FileDisk| {
+                DirectoryIds::new(
+                    data_disk.clone(),
+                    Arc::new(id_disk),
+                    network,
+                    member.to_address(),
+                )
+            };
+            let ids = create_ids(FileDisk::open_shared(&guard.0.id_directory)?);
             if config.id_directory.is_some() {
-                ids.inherit_ids(&guard.create_ids(FileDisk::open_read_only(&key_directory)?))?;
+                ids.inherit_ids(&create_ids(FileDisk::open_read_only(&key_directory)?))?;
             }
             let is_unconfirmed = ids.is_record_missing()?;
             (guard.0.is_log_unconfirmed).store(is_unconfirmed, Ordering::Relaxed);

@@ -110,3 +110,25 @@ fn proof_of_an_earlier_generation_is_recovered_from_a_damaged_log() {
     recover_records(&mut opened, &genesis).unwrap();
     assert_eq!(opened.restored.evidence, [evidence]);
 }
+
+#[test]
+fn start_without_free_inodes_uploads_if_it_can_and_needs_no_store() {
+    let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+    let (network, disk) = (genesis.to_network(), morrow_storage::MemoryDisk::new());
+    let options = Options::default();
+    let mut opened =
+        morrow_storage::open(disk.clone(), &network, chain::VALIDATOR, options).unwrap();
+    write_records(&mut opened, &Chain::new(network).add_blocks(5, 1, 1_000));
+    disk.set_inode_limit(0);
+    let root = tempfile::tempdir().unwrap();
+    let store_path = root.path().join("store");
+    let config = crate::ArchiveConfig {
+        key_file: Some(root.path().join("archive.key")),
+        ..crate::ArchiveConfig::new(format!("file://{}", store_path.display()).parse().unwrap())
+    };
+    let archive = OpenArchive::open_for_node(&config, &genesis, None, root.path()).unwrap();
+    let prepare = || (archive.prepare_directory(disk.clone(), &network, options)).unwrap();
+    assert_eq!(prepare().verified_end_height, 0);
+    std::fs::create_dir(store_path).unwrap();
+    assert_eq!(prepare().verified_end_height, 5);
+}

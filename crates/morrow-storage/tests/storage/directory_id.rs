@@ -209,7 +209,7 @@ fn damaged_vote_serial_hides_no_snapshot() {
 #[test]
 fn new_id_directory_inherits_the_id_and_the_vote_serial() {
     let (mut snapshots, keys) = create_vote_history();
-    let (current, other) = (snapshots.pop().unwrap(), create_disk());
+    let (current, other) = (snapshots.pop().unwrap(), create_history().remove(1).0);
     commit_vote(&mut open_vote_log(&other), &MemoryDisk::new(), 99).unwrap();
     for (data, expected) in [(&current, true), (&snapshots[38], false), (&other, false)] {
         let id_disk = MemoryDisk::new();
@@ -247,4 +247,16 @@ fn emptied_id_directory_lacks_the_record_even_beside_an_old_key_directory() {
     let unnumbered = create_history().pop().unwrap().0;
     let ids = create_ids(&unnumbered, &MemoryDisk::new());
     assert!(!ids.is_record_missing().unwrap());
+}
+
+#[test]
+fn log_without_an_id_is_intact_beside_an_older_key_directory() {
+    let (snapshots, keys) = create_vote_history();
+    let old_keys = create_history().remove(1).1;
+    for (index, previous, expected) in [(39, &old_keys, true), (38, &keys, false)] {
+        let (data, id_disk) = (&snapshots[index], MemoryDisk::new());
+        data.remove_file("directory-id").unwrap();
+        (create_ids(data, &id_disk).inherit_ids(&create_ids(data, previous))).unwrap();
+        assert_eq!(is_intact(data, &id_disk), expected);
+    }
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use morrow_client::{ChainError, VerifiedBlock};
 use morrow_core::MAX_SYNC_WAIT;
 use morrow_crypto::{Digest, PublicKey};
-use morrow_keys::create_file_atomically;
+use morrow_keys::create_large_file;
 use morrow_storage::{FileDisk, StrictDisk, export_archive, open_verified_reader};
 use morrow_types::{Height, LogVerifier, MerkleTree, Network, Receipt, TransferId, hash_leaf};
 use serde::Serialize;
@@ -202,7 +202,7 @@ fn export_blocks(arguments: ExportArguments) -> Result<()> {
 
     let output = &arguments.output;
     ensure!(!output.exists(), "{} already exists", output.display());
-    let summary = create_file_atomically(output, 0o600, |file| {
+    let summary = create_large_file(output, |file| {
         export_archive(&reader, first..=last, BufWriter::new(&mut *file))?;
         let summary = verify_archive(file.path(), network, verifier)?;
         let epochs = &summary.missing_handovers;

@@ -458,3 +458,51 @@ fn members_without_an_archive_fetch_the_kept_blocks_from_a_prepared_one() {
     let id = description.split_whitespace().last().unwrap();
     run_step(&network, &format!("approve --id {id}"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn start_beside_an_empty_store_denies_no_archived_block_and_begins_no_archive() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"]);
+    let url = network.get_store_url();
+    network.run_script("mkdir store");
+    network.edit_config(0, |config| {
+        config.archive = Some(morrow_node::ArchiveConfig::new(url.parse().unwrap()))
+    });
+    network.start_with_retention();
+    let receipt = network.submit_transfers(1, 0).await.remove(0);
+    let height = receipt.certified.header.height.0;
+    network.read_output(&format!("archive export --data-directory validator-1/data --genesis genesis.json --to-height {height} --output first.archive"));
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_pruned(index, height));
+    let restart_with = async |network: &mut TestNetwork, script: &str| {
+        network.stop_validator(0, Signal::TERM);
+        network.run_script(script);
+        network.start_validators(0..1);
+        // By then, the archive's first poll has long ended.
+        network.wait_for_more_blocks(0, 20);
+        let transfer = receipt.transfer.to_ref();
+        (network.request_receipt(0, transfer.get_sender(), transfer.get_id())).await
+    };
+    let busy = Answer::Busy(morrow_api::BusyReason::Behind);
+
+    // The volume is unmounted, and the record in the data directory is lost.
+    let script = "mv store volume; mkdir store; mv validator-0/data/archived-heights .";
+    assert_eq!(restart_with(&mut network, script).await, busy);
+    let upload = format!(
+        "archive upload first.archive --genesis genesis.json --archive-key validator-0/archive.key --archive-url {url}"
+    );
+    assert_failure(&network.run_client(&upload), 1, "mount its volume");
+    assert_eq!(network.run_script("ls store"), "");
+
+    // With this permit, the directory is like a bucket that finds nothing.
+    network.stop_validator(0, Signal::TERM);
+    network.run_script("touch store/new-archive; mv archived-heights validator-0/data");
+    network.edit_config(0, |config| config.limits.disk_stop_mib = Some(u32::MAX));
+    let output = network.create_validator_command(0).output().unwrap();
+    assert_failure(&output, 1, "although this node has uploaded some");
+    network.edit_config(0, |config| config.limits.disk_stop_mib = None);
+    network.start_validators(0..1);
+    assert_eq!(restart_with(&mut network, "true").await, busy);
+    network.wait_for_log(0, "lacks blocks that it had before this start");
+
+    let script = "rm validator-0/data/archived-heights";
+    assert_eq!(restart_with(&mut network, script).await, Answer::Pruned);
+}

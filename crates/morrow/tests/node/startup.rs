@@ -404,3 +404,35 @@ fn new_installation_must_choose_a_retention_and_an_existing_one_still_starts() {
     network.start_validators(0..3);
     network.wait_for_log(0, "retention_hours is not set");
 }
+
+#[test]
+fn read_errors_at_a_start_void_no_vote_log_without_recover() {
+    let (mut network, shim) = (TestNetwork::start(&[]), DiskShim::compile());
+    let spawn = |network: &mut TestNetwork, index, pattern, flags: &[&str]| {
+        let mut command = network.create_validator_command(index);
+        command.args(flags);
+        network.spawn(index, shim.inject_read_errors(command, pattern));
+    };
+    network.stop_founders(Signal::TERM);
+    shim.create_trigger();
+    let patterns = [
+        "/votes.log",
+        "/vote-serial-",
+        "/directory-id-",
+        "/data/directory-id",
+    ];
+    for (index, pattern) in patterns.into_iter().enumerate() {
+        spawn(&mut network, index, pattern, &[]);
+        network.wait_for_log(index, "If it stays unreadable");
+    }
+    shim.remove_trigger();
+    for index in 0..4 {
+        network.wait_until_ready(index);
+        assert!(!network.read_log(index).contains("recovering"));
+    }
+
+    network.stop_validator(0, Signal::TERM);
+    shim.create_trigger();
+    spawn(&mut network, 0, "/votes.log", &["--recover"]);
+    network.wait_until_ready(0);
+}

@@ -74,6 +74,10 @@ impl BackupMonitor {
     /// Runs the command if its last backup is outdated. `current` is the validator's configuration.
     pub fn update_backup(&mut self, setup: &Setup, current: &Configuration) -> Result<()> {
         let _lock = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        // A joiner has no share of the epochs before its own. Its first backup is a step of the change.
+        if setup.index >= current.change.next_member_id {
+            return Ok(());
+        }
         let directory = setup.config.to_key_directory();
         let present = SecretFiles::read_directory(&setup.config)?;
         if (self.checked.as_ref()).is_some_and(|it| it.is_current(&present)) {

@@ -5,6 +5,8 @@ use std::ops::Range;
 use rustix::process::Signal;
 
 use super::{PROPOSE, format_step};
+use crate::disk_shim::compile_shim;
+use crate::observer::OBSERVER;
 use crate::support::*;
 use crate::upgrade::extract_fixture;
 
@@ -457,6 +459,36 @@ fn run_on_a_backup_does_not_fill_an_empty_store_before_prepare() {
     network.assert_step_failure("prepare", 0, "the archive has no objects");
     network.run_script("sed '/^.archive.$/,$d' validator-0/config.toml >validator-0/copy.toml");
     network.read_output("recover prepare --config validator-0/copy.toml --channel channel");
+}
+
+#[test]
+fn slow_clock_and_unpruned_observer_fill_no_empty_store_before_prepare() {
+    let mut network = TestNetwork::start(&["--transfer-lifetime-ms", "10000"]);
+    network.wait_for_more_blocks(0, 110);
+    network.back_up_founders();
+    network.stop_founders(Signal::TERM);
+    network.restore_data("0-3");
+    network.run_script(r#"mkdir -m 700 store observed; ln -s -- -3600 clock; printf '\n[archive]\nurl = "file://%s/store"\n' "$PWD" >> validator-0/config.toml"#);
+    let (shim, root) = (
+        compile_shim("clock_shim.c"),
+        network.directory.path().to_owned(),
+    );
+    let mut command = network.create_validator_command(0);
+    command.env("LD_PRELOAD", shim.path().join("shim.so"));
+    command.env("CLOCK_LINK", root.join("clock"));
+    network.spawn(0, command);
+    network.spawn_validators(1..4);
+    network.start_observer(&format!(
+        "--archive-url file://{}/observed --archive-key observer.key",
+        root.display()
+    ));
+    for index in [0, OBSERVER] {
+        network.wait_for_log(index, "uploads begin once the network has made a new block");
+    }
+    assert_eq!(
+        network.run_script("find store observed -name '*.archive'"),
+        ""
+    );
 }
 
 #[test]

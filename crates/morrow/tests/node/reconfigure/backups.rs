@@ -187,3 +187,19 @@ fn new_archive_key_does_not_replace_a_backup_with_unknown_contents() {
     network.wait_for_more_blocks(3, 30);
     network.run_script("test -e validator-3/archive.key && test ! -e backup/shares");
 }
+
+#[test]
+fn joiner_awaits_its_epoch_for_a_backup_without_an_error() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_output("reconfigure rehearse --directory . --add 1");
+    network.stop_founders(Signal::TERM);
+    let marker = network.directory.path().join("backup");
+    network.edit_config(4, |config| {
+        config.backup_command = vec!["touch".into(), marker.display().to_string()]
+    });
+    network.spawn(4, network.create_validator_command(4));
+    network.wait_for_log(4, "not ready");
+    network.start_validators(0..4);
+    wait_until("the command has run", || marker.exists());
+    assert!(!network.read_log(4).contains("cannot update the backup"));
+}
