@@ -152,3 +152,27 @@ def test_silent_source_does_not_hide_that_a_block_is_pruned(mock: MockNetwork) -
     mock.set_streamers(create_streamer([]), refuse_stream)
     with pytest.raises(UnavailableError, match="pruned"):
         next(mock.create_client().follow(1, unavailable_timeout_s=0.5))
+
+
+def test_waiting_follower_renews_its_check_of_the_keys(
+    mock: MockNetwork, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """An expired check would make the first block after a halt wait for silent nodes."""
+    monkeypatch.setattr("morrow_client._key_check._CHECK_LIFETIME_S", 1.0)
+    client, has_renewed = mock.create_client(), threading.Event()
+    key_check = client._epochs.generation_check.key_check
+    blocks, expired_at = append_blocks(mock, 1), time.monotonic() + 2
+
+    def stream_blocks(
+        request: proto.StreamBlocksRequest, context: grpc.ServicerContext
+    ) -> Iterator[proto.BlockChunk]:
+        while context.is_active() and time.monotonic() < expired_at + 20:
+            if time.monotonic() > expired_at and key_check.is_confirmed():
+                has_renewed.set()
+            if has_renewed.wait(0.02):
+                break
+        yield from create_streamer(blocks)(request, context)
+
+    mock.set_streamers(*[stream_blocks] * 4)
+    assert list(client.follow(1, 1)) == blocks
+    assert has_renewed.is_set()

@@ -8,7 +8,7 @@ use futures::future::{join_all, ready};
 use futures::stream::{FuturesUnordered, StreamExt};
 use morrow_client::{ClientError, Connector, FollowConfig, Follower, VerifiedBlock};
 use morrow_types::{Height, get_fault_count};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Observer;
 
@@ -24,6 +24,9 @@ const PROBE_BLOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const GAP_BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time until gaps that no source could fill are requested again.
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// The least time between two changes of the sources of new blocks. Silent sources delay a new
+/// follower's first block by 5 s, and other banks can cause a change as often.
+const MIN_SOURCE_CHANGE_INTERVAL: Duration = Duration::from_secs(15);
 
 impl Observer {
     /// Stores every missing block at `heights`, or fails if no source provides one.
@@ -41,27 +44,32 @@ impl Observer {
             |height: Height| self.create_follower(self.get_sources(), height.plus(1), None);
         let mut height =
             (self.replica.blocks.get_height()).max(self.replica.wait_for_archive().await);
-        let mut follower = follow_after(height);
+        let (mut follower, mut next_change_at) = (follow_after(height), Instant::now());
         loop {
+            let wait_for_change = async {
+                sleep_until(next_change_at).await;
+                sources.changed().await
+            };
             let later_block = tokio::select! {
-                            result = follower.next_block() => match result {
-                                Ok(block) => {
-                                    let block = block.expect("the follower has no last height");
-            height = self.store_block(block).await?;
-                                    continue;
-                                }
-            Err(ClientError::Stopped(cause)) => return Err(cause.into()),
-                                Err(error) => {
-                                    tracing::warn!(%error, "cannot follow the log");
-                                    self.find_later_block(height.plus(1)..=MAX_HEIGHT, 1).await
-                                }
-                            },
-                            block = self.wait_for_later_block(height.plus(1)) => Some(block),
-                            _ = sources.changed() => {
-                                follower = follow_after(height);
-                                continue;
-                            }
-                        };
+                result = follower.next_block() => match result {
+                    Ok(block) => {
+                        let block = block.expect("the follower has no last height");
+                        height = self.store_block(block).await?;
+                        continue;
+                    }
+                    Err(ClientError::Stopped(cause)) => return Err(cause.into()),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot follow the log");
+                        self.find_later_block(height.plus(1)..=MAX_HEIGHT, 1).await
+                    }
+                },
+                block = self.wait_for_later_block(height.plus(1)) => Some(block),
+                _ = wait_for_change => {
+                    follower = follow_after(height);
+                    next_change_at = Instant::now() + MIN_SOURCE_CHANGE_INTERVAL;
+                    continue;
+                }
+            };
             let Some(block) = later_block else {
                 sleep(RETRY_DELAY).await;
                 continue;

@@ -129,6 +129,8 @@ class GenerationCheck:
         """Asks a few nodes in the background. Raises the `StoppedError` of an earlier poll."""
         self._membership.require_running()
         if time.monotonic() >= self._polled_at + _POLL_INTERVAL_S:
+            # The first block after a long halt would otherwise wait for silent nodes.
+            self.key_check.start_check()
             self._polled_at, count = time.monotonic(), min(_POLL_NODE_COUNT, len(self._connections))
             for connection in random.sample(self._connections, count):
                 start_thread(partial(self._check_node, connection))

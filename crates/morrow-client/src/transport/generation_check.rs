@@ -136,6 +136,8 @@ impl EpochTracker {
             let interval_ms = self.get_network().parameters.block_interval_ms;
             sleep(POLL_INTERVAL.max(Duration::from_millis(2 * interval_ms))).await;
             loop {
+                // The first block after a long halt would otherwise wait for silent nodes.
+                drop(self.start_key_check());
                 let connectors = self
                     .headers
                     .connectors

@@ -265,3 +265,15 @@ fn true_key_withdraws_the_members_that_retired_shares_have_named() {
         assert_eq!(state.get_network().validator_count, expected_count);
     }
 }
+
+/// A check of the keys lasts for 60 s, and takes 5 s beside this silent node.
+#[tokio::test]
+async fn first_block_after_a_long_halt_does_not_wait_for_a_silent_node() {
+    let mock = MockNetwork::start(&[Honest, SlowStatus(600_000)]).await;
+    let mut follower = mock.create_follower(FollowConfig::new(Height(1)));
+    let halt = tokio::time::timeout(Duration::from_secs(62), follower.next_block()).await;
+    assert!(halt.is_err());
+    mock.log.lock().unwrap().append_block(get_unix_ms(), &[]);
+    let result = tokio::time::timeout(Duration::from_secs(4), follower.next_block()).await;
+    assert!(matches!(result, Ok(Ok(Some(_)))));
+}

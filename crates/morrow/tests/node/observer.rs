@@ -315,3 +315,22 @@ fn limit_on_open_files_must_cover_every_listed_client() {
     let output = command.current_dir(&network.directory).output().unwrap();
     assert_failure(&output, 1, "API clients: 200");
 }
+
+/// With a silent node in a list of two, the first block from new sources takes 5 s.
+#[test]
+fn frequent_changes_of_the_sources_do_not_stop_the_observer() {
+    let mut network = TestNetwork::start(&[]);
+    let silent_node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut nodes = network.read_nodes();
+    nodes.nodes.truncate(2);
+    nodes.nodes[1].url = format!("http://{}", silent_node.local_addr().unwrap());
+    network.write_file("own.json", serde_json::to_vec(&nodes).unwrap());
+    network.start_observer("--nodes own.json");
+    let height = network.get_metric(0, "morrow_durable_height") as u64;
+    wait_until("the observer stores new blocks", || {
+        network.signal_validator(OBSERVER, Signal::HUP);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let status = network.run_json(&format!("status {}", network.get_node_flag(OBSERVER)));
+        status[0]["durable_height"].as_u64() > Some(height)
+    });
+}
