@@ -159,7 +159,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: A quorum's clocks stepped ahead of block time. If they are wrong, correct them before any restart. If they are right, run morrow confirm-time.
+          summary: A quorum's clocks stepped ahead of block time. If they are wrong, correct them. If they are right, run morrow confirm-time.
       - alert: MorrowBlockTimeAhead
         expr: morrow_block_time_lag_seconds < 0
         for: 1m

@@ -11,3 +11,12 @@ A model that tested release 0.5.1 found these by reading the code.
 | A failed write of `group-keys-*` waits for the next key or start | Real and fixed. It is repeated every 2 s. | `failed_write_of_the_group_keys_is_repeated` |
 | `archive export` omits the last blocks after a read error | Real by the code, and fixed with [the other read errors](bugs/read-error-hides-last-blocks.md). | `highest_blocks_that_a_start_could_not_read_return_at_the_next` covers its reader |
 | The manual's `tar` of the keys fails while `vote-serial` changes | Not reproduced: 0 of 1,296 runs failed beside an idle validator. It was not run under load. A failure would be reported, and keeps the previous backup. | None |
+
+## Later leads
+
+| Lead | Result | Test |
+|---|---|---|
+| Unordered batches that a start could not read understate the voted height | [Real and fixed](bugs/lost-batch-understates-voted-height.md) | `report_covers_a_finalized_block_whose_batch_a_start_could_not_read` |
+| In a move without a flag after an earlier recovery, a finalization may lack witnesses | Obsolete, by reading. [Generations](generations.md) removed the witnesses, and a moved validator no longer resumes a log. | None |
+| A joiner with a share of an abandoned change is refused `step` in a later epoch | Not reproduced. Under the same id it joins. Under another id, `finish` refuses and names the remedy, which works. | `joiner_with_a_share_of_an_abandoned_change_joins_a_later_epoch`, `joiner_with_a_share_of_an_abandoned_change_joins_under_another_id` |
+| `restore_proposal` fails for a member with a proposal of its own | True, and harmless. If every ready member has replaced the change before its package, it does not activate. After the package, the copies in the key directories serve a skipped member. | `skipped_member_gets_its_share_although_every_other_has_proposed_another_change` |

@@ -59,4 +59,3 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 
 ## Not tried
 
-- `restore_proposal` uses version 0, so it fails for a member with a proposal of its own.

@@ -20,7 +20,7 @@ Each pair gives every validator the same disks, clock readings and messages, so 
 Lower thresholds would only trade wrong headers in one column for halts or wrong headers in the other. An attested time source moves the trust to that source.
 So a quorum that starts up to a day ahead, or steps up to 150 s, is now a stated assumption. After the correction the log and `MorrowBlockTimeAhead` name it.
 
-The day is a choice, and three ways to shorten it were weighed again, and not built:
+The day is a choice, and three ways to shorten it were weighed again. [The setting was built later](bugs/restart-confirms-wrong-step.md), and a start no longer believes a recorded step.
 
 | Option | Why not |
 |---|---|
@@ -43,7 +43,8 @@ A hypervisor pauses a quorum for a time T, and no clock of the guests counts it.
 | **Keep the earlier time, fail `/readyz`, and ask** | Receipts are early until they act | Right, and payments continue |
 
 So a halt would avoid the second phase, but not the first, and it would break the promise that payments continue during a wrong step. An early date loses and repeats no payment.
-A virtual machine's hardware clock usually does count a pause. It follows the host's wall clock, though, so it steps with the same time source. It was not tried.
+A virtual machine's hardware clock usually does count a pause. It follows the host's wall clock, though, so it steps with the same time source, and the two runs stay equal. It could not be tried, because the test machine has no such device.
+`known_issue_block_time_is_right_after_a_pause_that_no_clock_counts` shows the second phase.
 
 ## Options (reasoned; only the last was built)
 

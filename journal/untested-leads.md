@@ -4,8 +4,7 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 
 | Area | Suspicion |
 |---|---|
-| Members | A joiner that holds a share of an abandoned change into a later epoch was refused `step` once, until it deleted `epochs/`. The error does not name that remedy. The unit's `PrivateDevices` may hide a TPM from the sealing command. |
-| Recovery | In a move without a flag after an earlier recovery, a finalization without a receipt that at most f validators hold may lack witnesses, so that its holders exit. |
+| Members | The unit's `PrivateDevices` may hide a TPM from the sealing command. |
 | Lanes | Under heavy contention for processors, an early form of the congestion window refused far more than no window. A distant validator may not catch up on very short blocks. |
 | Latency | On an overloaded machine, builds without link-time optimization had up to five times the median of 0.3.0. On an idle one, equal builds were equal. |
 | Storage | The transfer of the sender index has met liars only in a property test. Two further leads were [real, and are fixed](leads-of-stores.md). |
@@ -55,7 +54,6 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Links | 49 validators with 6 attackers made 7 blocks in 520 s on four overloaded cores, amid 22,000 replaced connections. Seen once. |
 | Archive | After a restart while its store gave faulty answers, a validator said `pruned` for archived blocks. [Real, and fixed](bugs/unmounted-archive-answers-pruned.md). |
 | Archive | A start on a full volume still uploads to an empty store, and so does an unpruned observer. A clock that is far behind lifts that hold. [Real, and fixed](bugs/step-one-defeats-empty-archive-check.md). |
-| Recovery | Unordered batches that a start could not read do not return, which could understate its voted height. |
 | Keys | A joiner logged an error of its backup once. [Real, and fixed](bugs/joiner-logs-backup-error.md). |
 | Simulator | Its guard committee has size 8 by default, and that of a new network 62. |
 | Links | An address that leads to the dialer itself gets no backoff. |

@@ -39,3 +39,8 @@ A model showed that price on real processes again. A validator does know what it
 ## Tests
 
 `expired_issuer_ends_readiness_if_the_own_record_names_only_its_root`, `reload_refuses_a_new_expired_issuer`, `refusal_of_an_expired_issuer_is_logged` and `anonymous_client_cannot_end_readiness_after_an_unneeded_certificate_expires`. The expected failure `known_issue_expired_issuer_ends_readiness_without_an_own_record` shows the open case for a validator.
+
+## Why the rest needs another input
+
+`check_expired_issuer` runs one server with one chain for two clients. One trusts the root and refuses it, and the other trusts the issuer and connects. A server that has only clients of the first kind must be unready, and one with only the second must be ready.
+Until a client connects, both have the same files, and an outsider can send the bytes of a refusal to either. So no rule over those inputs is right for both. **Left to try:** a setting that names the clients' anchors, for a gateway and an observer, which `check_issuers` could use as it uses a record.

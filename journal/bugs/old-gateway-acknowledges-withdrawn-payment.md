@@ -14,3 +14,13 @@ A model that tested upgrades found it. The gateway took the new generation's blo
 
 A second reading of that release's `check_recorded_payments` confirmed this: once it has reached the end of the log, it discards every result but a refusal.
 `known_issue_gateway_of_release_0_4_sees_that_its_payment_is_withdrawn` replays its requests against the new generation.
+
+## Why no later release can fix it
+
+The gateway's binary is fixed, so only the messages that it receives can change. Compare two executions after it has stored a receipt:
+
+1. The validators are unreachable, and the payment stands. Release 0.4 answers a repeat with the stored receipt.
+2. A generation has withdrawn the payment, and the network delays every message to the gateway.
+
+It receives nothing in either, so it gives the same answer, whatever the validators send. With messages, the only one that stops it is a certificate in the first generation's domain that contradicts its receipt.
+Honest validators must never sign that: a ledger of 0.4 would apply it as a block, and after a lost key they cannot. **No fix is left to try** but the upgrade of that program.

@@ -13,7 +13,7 @@ The recovery commands, the check for a sibling's blocks and an export without `-
 
 **Cost.** A bad sector that a recovery step reads stops that step until the file is replaced. A start reads the head of each hidden block, and the highest 256 in full.
 
-**Not covered.** A running validator takes back only the blocks below its height, so the others need a restart or a peer. Unordered batches that a start could not read do not return.
+**Not covered.** A running validator takes back only the blocks below its height, so the others need a restart or a peer. Unordered batches that a start could not read do not return, but [a report allows for them](lost-batch-understates-voted-height.md).
 
 **Tests.** Storage `highest_blocks_that_a_start_could_not_read_return_at_the_next` and `strict_start_fails_instead_of_omitting_unreadable_data`, and the tests with `create_disk_with_hidden_blocks` in `crates/morrow-recovery/tests/stored_blocks.rs`.
 The tests of the periodic check used a start that left readable blocks hidden. Their fault now lasts through that start.

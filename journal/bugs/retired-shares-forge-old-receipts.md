@@ -53,3 +53,16 @@ The hash chain answers the first two points.
 5. A stored receipt has no path, so its holder fetches one after each change of keys, or keeps the proof that it had the receipt before.
 
 That is a new header, receipt and API version, with both clients and the archive. Until then, only the erasure of retired shares protects an offline verifier.
+
+## Why no verifier of today's files can close it
+
+An offline verifier has a receipt and a genesis file. Take a retired key, and two receipts R and R' with different headers at one of its heights.
+
+1. The log has R, and the holder of the retired shares has forged R'.
+2. The log has R', and that holder has forged R.
+
+BLS signatures are deterministic, so each receipt has the same bytes in both executions. The genesis files differ only in digests of later headers, such as `previous` of the next row. Relating those to the receipt takes every header in between, which the verifier lacks.
+So it accepts both receipts or neither. Refusing both would void every stored receipt at each change of members.
+
+A digest of each header in the genesis file would decide it, but its 16 MiB hold six days of one-second blocks. **A fix is left to try:** the accumulator above, with peer protocol 7. It cannot help a stored receipt whose holder fetches no path.
+Today, `morrow receipt` confirms such a receipt online.

@@ -18,3 +18,15 @@ A model that tested upgrades found it. After a restore of all validators under 0
 Nothing tells the admins that they need a generation.
 
 **Test.** `generation_excludes_the_blocks_that_an_unlisted_recovery_has_abandoned`. The expected failure `known_issue_generation_excludes_the_blocks_of_an_unlisted_recovery_without_timestamps` shows the gap without timestamps.
+
+## Why the rest has no fix
+
+Before release 0.4.0 a recovery wrote no mark, and kept the key and the signing domain. Let A be a certified block at a height whose blocks and timestamps every member has pruned.
+
+1. A was abandoned by a recovery, and B replaced it.
+2. B was abandoned, and A replaced it.
+
+In both, the members store the same kind of later blocks, whose link to that height is a chain of headers that nobody has. A's receipt has the same bytes. So any document that the admins can compute accepts A in both executions, or in neither.
+Likewise, a log with such a recovery has the same blocks as one whose validators all restarted after an equally long outage, so no validator can tell the admins that they need a generation.
+
+No fix is left to try. If an archive still has the blocks, members can fill their disks from it first.

@@ -115,6 +115,31 @@ impl Archive {
         Ok(names.any(|name| name.parse::<Digest>().is_ok()))
     }
 
+    /// Passes each archived block at `heights` that verifies to `visit`, once and by ascending height.
+    pub fn visit_verified_blocks(
+        &self,
+        heights: Range<u64>,
+        verifier: &LogVerifier,
+        mut visit: impl FnMut(DurableBlock),
+    ) -> Result<()> {
+        let (mut objects, mut next_height) = (Vec::new(), heights.start);
+        self.visit_objects(heights, |object| {
+            objects.push(object);
+            Ok(ControlFlow::<()>::Continue(()))
+        })?;
+        objects.sort_by_key(|it| it.heights.start);
+        let verifier = Arc::new(verifier.clone());
+        for mut object in objects {
+            object.heights.start = object.heights.start.max(next_height);
+            self.read_object(&object, &verifier, |block| {
+                next_height = block.certified.header.height.0 + 1;
+                visit(block);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
     /// Passes the objects with some of `heights` to `visit`, by descending last height, until it breaks.
     pub(crate) fn visit_objects<T>(
         &self,

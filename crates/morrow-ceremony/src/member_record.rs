@@ -74,6 +74,12 @@ pub fn publish_record(
         Some(next_key) => next_key.create_base_record(documents, request)?,
         None => held_record.unwrap_or_default(),
     };
+    ensure!(
+        request.client_paths.is_some()
+            || record.client_certificates.is_empty()
+            || held_version >= Some(documents.get_min_client_record_version()),
+        InvalidArgument("the record precedes the latest generation, and may list revoked certificates; pass the current ones with --client".into())
+    );
     request.edit_record(&mut record)?;
     check_record_certificates(member.id, &record, &current.change)?;
     // An HSM signs between two runs, which must therefore choose the same version. Each key has its

@@ -99,7 +99,7 @@ fn report_lag(metrics: &Metrics, lag_seconds: i64) {
         1 => tracing::warn!(
             lag_seconds,
             "the network clock stepped forward, and block time follows only after \
-             `morrow confirm-time`; if the new time is wrong, correct the clocks before any restart"
+             `morrow confirm-time`; if the new time is wrong, correct the clocks"
         ),
         -1 => tracing::warn!(
             lead_seconds = -lag_seconds,

@@ -15,6 +15,7 @@ use crate::ArchiveConfig;
 
 const ID_DIRECTORY_NAME: &str = "id-directory";
 const MAX_THREAD_COUNT: usize = 256;
+const MAX_OUTAGE_SECONDS: u32 = 86_400;
 const MILLISECONDS_PER_HOUR: f64 = 3_600_000.0;
 
 /// The settings of one validator.
@@ -41,6 +42,10 @@ pub struct Config {
     /// Whether a start needs `retention_hours`. The ceremony sets it for each new installation.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub require_retention: bool,
+    /// A start that is later than this after the last block waits for `morrow confirm-time`. The
+    /// default and the maximum are a day, and a value below the step budget counts as that budget.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_outage_seconds: Option<u32>,
     /// The threads that verify transfers. The default is one per core, up to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
@@ -249,6 +254,12 @@ impl Config {
     pub fn validate(&self) -> Result<()> {
         if let Some(hours) = self.retention_hours {
             ensure!(hours > 0.0, "retention_hours is {hours}, expected above 0");
+        }
+        if let Some(seconds) = self.max_outage_seconds {
+            ensure!(
+                seconds <= MAX_OUTAGE_SECONDS,
+                "max_outage_seconds is {seconds}, expected at most {MAX_OUTAGE_SECONDS}"
+            );
         }
         ensure!(
             self.api.tls.is_some() || self.api.listen.ip().is_loopback(),

@@ -75,6 +75,7 @@ impl Setup {
                 can_switch_to: Box::new(move |version| releases.can_switch_to(version)),
             },
             retention_ms: self.config.get_retention_ms(),
+            max_outage_ms: (self.config.max_outage_seconds).map(|it| u64::from(it) * 1000),
             keyring: self.keyring.clone(),
             create_machine,
         }

@@ -90,6 +90,10 @@ pub enum RecoveryError {
         max_ms: u64,
     },
     #[error(
+        "this member has approved another generation that resumes {lead_ms} ms later, with which any node could stop the readers of this one"
+    )]
+    LaterApproval { lead_ms: u64 },
+    #[error(
         "the generation's configuration is neither that of the kept block nor that of this member's share"
     )]
     UnknownConfiguration,

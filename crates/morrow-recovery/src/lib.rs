@@ -21,6 +21,7 @@
 //! | A height selects the only generation that can certify it. | Abandoned blocks have valid signatures. | `any-generation` |
 //! | An admin neither approves nor installs a generation below a block that its validator holds or can sequence. | Hostile members may be alone in having a certificate. Its voters include an honest member of every quorum. | `ignore-stored-votes` |
 //! | An installation counts only the admin keys of a configuration that it already knows. | The proposer writes the list of admin keys. | |
+//! | A member neither approves nor starts a generation that resumes before one which it has approved. | Readers stop for the latest approved one, whose quorum a hostile member can hide. | |
 //! | A prepared validator takes blocks and casts stored votes only up to a height that its admin has named or approved. | Hostile members could release lost blocks one at a time, to void each proposal. | `follow-after-prepare` |
 //! | Only a vote log that holds the member's nonce from the document starts intact. | A member that installs again after a loss could vote twice. The nonces also give two restores of one backup different ids. | `vote-log-at-install` |
 //! | The first block has the proposer's time, which approvers check. | Ids that abandoned blocks had expired must stay expired. | `reset-block-time` |

@@ -6,7 +6,7 @@ use morrow_types::{Configuration, EpochMember, Generation, Genesis, Handover, Lo
 
 use crate::RecoveryError;
 
-/// Fails if `generation` has a member or an identity key that a certified change has removed, or if a
+/// Fails if `generation` has a member, an identity key or an admin key that a certified change has removed, or if a
 /// change of unknown members has retired its group key.
 ///
 /// The evidence is the table of `verifier`, and those of `handovers` that verify. `shares` are the
@@ -39,7 +39,10 @@ pub fn check_removals<'a>(
     // A fresh key from an offline ceremony can come with new identity keys.
     let is_retired = table.get_rows().iter().any(|it| it.group_key == next_key);
     let is_removed = |member: &&EpochMember| match latest.change.find_member(member.id) {
-        Some(current) => is_retired && current.identity != member.identity,
+        Some(current) => {
+            is_retired
+                && (current.identity, current.admin_key) != (member.identity, member.admin_key)
+        }
         None => latest.change.has_departed(member.id),
     };
     let removed = next.change.members.iter().find(is_removed);

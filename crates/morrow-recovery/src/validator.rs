@@ -57,6 +57,8 @@ pub struct StoppedValidator<'a> {
     member: MemberId,
     storage: Opened,
     end: Option<GenerationEnd>,
+    /// The `min_timestamp_ms` of the generation that the member has approved last.
+    approved_ms: Option<u64>,
     has_unlisted_recovery: bool,
 }
 
@@ -95,6 +97,15 @@ impl<'a> StoppedValidator<'a> {
             network,
             member,
             end: GenerationEnd::find_latest(&storage.restored.log),
+            approved_ms: storage
+                .restored
+                .log
+                .iter()
+                .rev()
+                .find_map(|record| match record {
+                    LogRecord::GenerationApproval(time_ms) => Some(*time_ms),
+                    _ => None,
+                }),
             storage,
             has_unlisted_recovery: false,
         })
@@ -193,7 +204,7 @@ impl<'a> StoppedValidator<'a> {
     }
 
     /// Succeeds if the member's admin may sign `generation`. After [`RecoveryError::MissingBlocks`],
-    /// the validator fetches the kept blocks when it runs.
+    /// the validator fetches the kept blocks when it runs. [`Self::record_approval`] must follow.
     pub fn check_proposal(
         &mut self,
         generation: &Generation,
@@ -211,6 +222,10 @@ impl<'a> StoppedValidator<'a> {
             .filter(|report| Some(report.nonce) == end.nonce)
             .ok_or(RecoveryError::UnlistedReport)?;
         self.check_time(generation, end.prepared_ms, now_ms)?;
+        // An approval that is far ahead was made under a wrong clock, so the others have refused its time.
+        if self.approved_ms <= Some(now_ms + 2 * self.network.get_clock_tolerance_ms()) {
+            self.check_approval_order(generation)?;
+        }
         // The proposal's time shows that the clock is not behind now.
         self.correct_prepared_time(now_ms)?;
         let mut end = self.end.unwrap_or(end);
@@ -243,6 +258,34 @@ impl<'a> StoppedValidator<'a> {
             return Err(RecoveryError::WrongSegments);
         }
         Ok(())
+    }
+
+    /// Durably records that the member's admin signs `generation`. It must precede the signature.
+    pub fn record_approval(&mut self, generation: &Generation) -> Result<(), RecoveryError> {
+        let (mut end, time_ms) = (
+            self.end.ok_or(RecoveryError::NotPrepared)?,
+            generation.min_timestamp_ms,
+        );
+        // An interrupted installation of another generation must not complete any more.
+        end.accepted_generation
+            .take_if(|id| *id != generation.compute_id());
+        self.storage
+            .vote_log
+            .append(&LogRecord::GenerationApproval(time_ms))?;
+        self.approved_ms = Some(time_ms);
+        self.write_end(end)
+    }
+
+    /// Readers follow the latest approved sibling, and a hostile member can complete a quorum unseen.
+    fn check_approval_order(&self, generation: &Generation) -> Result<(), RecoveryError> {
+        match self
+            .approved_ms
+            .unwrap_or(0)
+            .saturating_sub(generation.min_timestamp_ms)
+        {
+            0 => Ok(()),
+            lead_ms => Err(RecoveryError::LaterApproval { lead_ms }),
+        }
     }
 
     /// Records on `disk` that the member accepts the latest generation of `genesis`. The caller then
@@ -288,6 +331,8 @@ impl<'a> StoppedValidator<'a> {
                 voted_height,
             });
         }
+        // Without this record the member votes only in a generation that a quorum already runs.
+        validator.check_approval_order(generation)?;
         end.map_or(Ok(()), |end| {
             validator.write_end(GenerationEnd {
                 accepted_generation: id,
@@ -316,6 +361,7 @@ impl<'a> StoppedValidator<'a> {
                 kept_height,
                 voted_height,
             }),
+            Err(RecoveryError::LaterApproval { .. }) => Ok(()),
             result => result,
         }
     }
@@ -356,6 +402,7 @@ impl<'a> StoppedValidator<'a> {
             {
                 Ok(())
             }
+            Err(RecoveryError::LaterApproval { .. }) => Ok(()),
             result => result,
         }
     }

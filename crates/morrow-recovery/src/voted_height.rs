@@ -1,7 +1,8 @@
 //! Finds the highest block for which a stopped validator may have cast a stored vote.
 //!
 //! Stored votes are not logged. But one leaves only after the block's finalization, proposals and
-//! batches are synced, so the validator can still sequence every block that it has voted for.
+//! batches are synced, so the validator can still sequence every block that it has voted for. If it
+//! has lost batches since, every finalized proposal up to that loss counts.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +30,13 @@ pub(crate) fn find_voted_height(network: &Network, restored: &Restored) -> Heigh
         }
         let expired_index = proposal.get_expired_index(&network);
         (lane_indexes.iter_mut()).for_each(|index| *index = expired_index.max(*index));
-        if !(proposal.cut.iter()).all(|tip| order_chain(&mut lane_indexes, &batches, *tip)) {
+        if Some(proposal.view) <= restored.batch_loss_view {
+            for tip in &proposal.cut {
+                if let Some(index) = lane_indexes.get_mut(tip.lane.as_usize()) {
+                    *index = tip.index.max(*index);
+                }
+            }
+        } else if !(proposal.cut.iter()).all(|tip| order_chain(&mut lane_indexes, &batches, *tip)) {
             break;
         }
         (height, parent) = (height.plus(1), digest);

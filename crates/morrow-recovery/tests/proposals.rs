@@ -272,3 +272,32 @@ fn approval_under_a_slow_clock_does_not_shorten_the_wait() {
         "{result:?}"
     );
 }
+
+#[test]
+fn approval_of_a_later_sibling_voids_the_vote_log_for_the_earlier_one() {
+    let fixture = Fixture::new();
+    let genesis = fixture.extend_genesis(&[(1, 1), (2, 2), (3, 3)]).unwrap();
+    let (disk, verifier, member) = (&fixture.disks[0], create_verifier(&genesis), MemberId(0));
+    // This installation is interrupted before it replaces the genesis file.
+    StoppedValidator::resume_installation(disk.clone(), &genesis, &verifier, member).unwrap();
+    let later = Generation {
+        min_timestamp_ms: fixture.generation.min_timestamp_ms + 1,
+        ..fixture.generation.clone()
+    };
+    fixture.check_proposal(&later).unwrap();
+    let parent_verifier = create_verifier(&fixture.genesis);
+    let validator =
+        StoppedValidator::open(disk.clone(), &fixture.genesis, &parent_verifier, member);
+    validator.unwrap().record_approval(&later).unwrap();
+    assert!(matches!(
+        fixture.check_proposal(&fixture.generation),
+        Err(RecoveryError::LaterApproval { lead_ms: 1 })
+    ));
+
+    StoppedValidator::resume_installation(disk.clone(), &genesis, &verifier, member).unwrap();
+    enter_generation(disk.clone(), &genesis, &verifier, member.to_address()).unwrap();
+    let directory =
+        UnopenedDirectory::new(disk.clone(), &genesis.to_network(), member.to_address());
+    let votes = directory.read_vote_log().unwrap();
+    assert!(!votes.contains(&LogRecord::VoteFloor(Some(View(0)))));
+}

@@ -654,3 +654,50 @@ fn known_issue_generation_excludes_the_blocks_of_an_unlisted_recovery_without_ti
         "known issue: the receipts of the abandoned block still verify"
     );
 }
+
+#[test]
+fn report_covers_a_finalized_block_whose_batch_a_start_could_not_read() {
+    let (disk, genesis, mut chain) = (MemoryDisk::new(), deal_genesis().0, create_chain(0));
+    morrow_storage::initialize(disk.clone(), &chain.network, VALIDATOR).unwrap();
+    let mut opened = start_validator(&disk, &genesis, Options::default());
+    let offset = read_file(&disk, FIRST_SEGMENT).len() as u64;
+    let record = chain.add_batch(0, 2, 10);
+    let DataRecord::Batch(batch) = &record else {
+        unreachable!()
+    };
+    let finality = create_finality(ProposalVersion::CURRENT, 1);
+    let proposal = Proposal {
+        parent: chain.network.id,
+        cut: vec![batch.id],
+        ..Proposal::clone(&finality.proposal)
+    };
+    let finalization = Certificate {
+        subject: Subject::Finalize {
+            view: proposal.view,
+            proposal: proposal.compute_digest(),
+        },
+        ..Certificate::clone(&finality.finalization)
+    };
+    write_records(&mut opened, &[record]);
+    for record in [
+        LogRecord::Proposal(proposal.into()),
+        LogRecord::Certificate(finalization.into()),
+    ] {
+        opened.vote_log.append(&record).unwrap();
+    }
+    opened.vote_log.sync().unwrap();
+    drop(opened);
+    let read_voted_height = |disk: MemoryDisk| {
+        let verifier = genesis.create_verifier().unwrap();
+        let mut validator =
+            StoppedValidator::open(StrictDisk(disk), &genesis, &verifier, MEMBER).unwrap();
+        let report = validator.prepare(Digest([1; 32]), RECOVERY_MS, Height(0));
+        report.unwrap().summary.voted_height
+    };
+    assert_eq!(read_voted_height(disk.take_snapshot()), Height(1));
+
+    disk.fail_reads(FIRST_SEGMENT, offset, Errno::IO, u64::MAX);
+    drop(start_validator(&disk, &genesis, Options::default()));
+    disk.fail_reads(FIRST_SEGMENT, offset, Errno::IO, 0);
+    assert_eq!(read_voted_height(disk), Height(1));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Change, Document, DocumentError, MemberId, Topic};
+use crate::{Change, Document, DocumentError, Genesis, MemberId, Topic};
 
 /// The limit on the clients of one record.
 pub const MAX_RECORD_CLIENT_CERTIFICATES: usize = 16;
@@ -37,6 +37,16 @@ pub fn is_host_and_port(address: &str) -> bool {
         && address.rsplit_once(':').is_some_and(|(host, port)| {
             !host.is_empty() && host.bytes().all(is_host_byte) && port.parse::<u16>().is_ok()
         })
+}
+
+impl Genesis {
+    /// Returns the lowest version of a member record that admits clients.
+    ///
+    /// A record's version is at least the block time at which its epoch began. One from before the latest
+    /// generation may come from a backup, and list a certificate that its member has since revoked.
+    pub fn get_min_client_record_version(&self) -> u64 {
+        (self.get_latest_generation()).map_or(0, |it| it.min_timestamp_ms)
+    }
 }
 
 impl MemberRecord {

@@ -39,6 +39,8 @@ pub enum LogRecord {
     GenerationEnd(GenerationEnd),
     /// The accusations that list proposers on the skip list. The latest of these is never pruned.
     Listings(Arc<Vec<crate::Accusation>>),
+    /// The member has approved a next generation with this `min_timestamp_ms`. It is never pruned.
+    GenerationApproval(u64),
 }
 
 /// The generation of a vote log.
@@ -90,6 +92,7 @@ impl LogRecord {
             | Self::LegacyRecovery
             | Self::LegacyCopiedLog
             | Self::Generation(_)
+            | Self::GenerationApproval(_)
             | Self::GenerationEnd(_) => None,
             Self::Vote(subject) => subject.get_view(),
             Self::Listings(accusations) => accusations.iter().map(|it| it.view).max(),

@@ -65,6 +65,9 @@ impl<'a> CardDraft<'a> {
                 current.change.epoch
             ))
         );
+        if let (None, Some(nodes)) = (member, &request.nodes) {
+            check_joiner_certificates(nodes, &current.change)?;
+        }
         let (name, address) = request.resolve_name_and_address(store, member)?;
         let identity = match member {
             _ if request.has_new_identity => None,
@@ -196,4 +199,12 @@ fn find_identity(store: &KeyStore, member: &EpochMember) -> Result<SigningKey> {
             member.identity
         )
     })
+}
+
+fn check_joiner_certificates(list: &NodeList, current: &Change) -> Result<()> {
+    let listed = (list.nodes.iter()).filter_map(|it| Some(&it.tls.as_ref()?.certificate));
+    let discovered =
+        (list.member_records.iter()).filter_map(|it| Some(&it.tls.as_ref()?.certificate));
+    (std::collections::BTreeSet::from_iter(listed.chain(discovered)).into_iter())
+        .try_for_each(|path| morrow_node::check_joiner_certificate(path, current))
 }

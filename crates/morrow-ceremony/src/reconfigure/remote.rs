@@ -67,6 +67,11 @@ impl<'a> RemoteDocuments<'a> {
         Ok(documents)
     }
 
+    /// See [`morrow_types::Genesis::get_min_client_record_version`].
+    pub fn get_min_client_record_version(&self) -> u64 {
+        self.network.genesis.get_min_client_record_version()
+    }
+
     /// Moves on to the latest epoch that a validator proves, which drops the superseded changes.
     pub(super) fn update_scope(&self) -> Result<()> {
         let (scope, mut set) = (fetch_scope(self.network)?, self.set.borrow_mut());

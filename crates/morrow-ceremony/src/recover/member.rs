@@ -5,11 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::Digest;
+use morrow_keys::OfflineChange;
 use morrow_node::{DirectoryGuard, OpenArchive, check_generation_time};
 use morrow_recovery::{ArchivedRange, Consent, StoppedValidator, check_removals, enter_generation};
-use morrow_storage::{AbandonedBlocks, FileDisk, Options, StrictDisk};
+use morrow_storage::{AbandonedBlocks, FileDisk, Options, SenderIndexCopy, StrictDisk};
 use morrow_types::{
     Configuration, Generation, Height, LogVerifier, MAX_BLOCK_RELIANCE_MS, MemberId, MemberReport,
 };
@@ -147,8 +148,18 @@ impl RecoveringMember {
             .list_sender_index_gaps()?)
     }
 
-    /// Copies the member's sender index to `channel`, and returns that file's digest and heights.
+    /// Completes the member's sender index from its archive, copies it to `channel`, and returns that file's digest and heights.
     pub fn export_sender_index(&self, channel: &RecoveryChannel) -> Result<(Digest, Range<u64>)> {
+        let (validator, mut archived) = (self.open_validator()?, Vec::<SenderIndexCopy>::new());
+        self.visit_unindexed_blocks(&validator, |copy| {
+            let separate = match archived.last_mut() {
+                Some(last) => last.append_copy(copy),
+                None => Some(copy),
+            };
+            archived.extend(separate);
+        })?;
+        validator.get_reader().import_sender_index(&archived)?;
+        drop(validator);
         let copy = self.open_validator()?.get_reader().export_sender_index()?;
         ensure!(
             !copy.get_heights().is_empty(),
@@ -160,6 +171,53 @@ impl RecoveringMember {
             channel.write_sender_index(parent, &copy)?,
             copy.get_heights(),
         ))
+    }
+
+    /// Passes the index of each archived block in a gap of the member's sender index to `visit`.
+    fn visit_unindexed_blocks(
+        &self,
+        validator: &StoppedValidator,
+        mut visit: impl FnMut(SenderIndexCopy),
+    ) -> Result<()> {
+        let gaps = validator.get_reader().list_sender_index_gaps()?;
+        if !gaps.is_empty()
+            && let Some(OpenArchive { archive, .. }) =
+                self.open_archive().context(ARCHIVE_ADVICE)?
+        {
+            tracing::info!("reading the archived blocks that the sender index lacks");
+            let verifier = self.store.verifier.clone();
+            // A stored handover that does not follow the genesis file proves no block.
+            let _ = verifier.add_later_links(
+                validator
+                    .list_handovers()
+                    .iter()
+                    .flat_map(|it| it.list_key_links()),
+            );
+            for gap in gaps {
+                (archive.visit_verified_blocks(gap, &verifier, |it| {
+                    visit(SenderIndexCopy::from_block(&it))
+                }))
+                .context(ARCHIVE_ADVICE)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the member's index or archive has a sender that the union of `copies` would hide.
+    fn check_sender_indexes(
+        &self,
+        validator: &StoppedValidator,
+        copies: &[SenderIndexCopy],
+    ) -> Result<()> {
+        let mut omitted_height = validator.get_reader().find_omitted_height(copies)?;
+        if omitted_height.is_none() {
+            self.visit_unindexed_blocks(validator, |block| {
+                omitted_height = omitted_height.or_else(|| block.find_omitted_height(copies));
+            })?;
+        }
+        omitted_height.map_or(Ok(()), |height| {
+            bail!("the listed copies of the sender index omit a sender of height {height}, which could then pay twice; run `morrow recover export-index` for this member, and propose again with its digest too")
+        })
     }
 
     /// Fails if the time of `generation` needs a confirmation that the operator has not given.
@@ -176,6 +234,7 @@ impl RecoveringMember {
         overrides: ApprovalOverrides,
         signer: &AdminSigner,
     ) -> Result<SigningOutcome> {
+        self.check_offline_change(generation)?;
         let archived_ranges = match overrides.allows_missing_blocks {
             true => None,
             false => self.list_archived_ranges(generation)?,
@@ -197,6 +256,9 @@ impl RecoveringMember {
         );
         let mut validator = self.open_validator()?;
         validator.check_proposal(generation, consent, read_unix_ms()?)?;
+        if !generation.sender_indexes.is_empty() {
+            self.check_sender_indexes(&validator, &channel.read_sender_indexes(generation)?)?;
+        }
         if !overrides.allows_removed_members {
             let mut handovers = validator.list_handovers();
             handovers.extend(
@@ -209,6 +271,7 @@ impl RecoveringMember {
             let (genesis, verifier) = (&self.store.genesis, &self.store.verifier);
             check_removals(generation, genesis, verifier, &handovers, shares)?;
         }
+        validator.record_approval(generation)?;
         // Until then, a gateway can still answer with a receipt that the generation withdraws.
         let delay_ms = MAX_BLOCK_RELIANCE_MS + self.store.genesis.parameters.clock_skew_ms;
         let now_ms = read_unix_ms()?;
@@ -228,6 +291,7 @@ impl RecoveringMember {
         abandoned_height: Option<Height>,
         trusted: Option<&Configuration>,
     ) -> Result<Option<AbandonedBlocks>> {
+        self.check_offline_change(generation)?;
         let (store, disk) = (&self.store, || Arc::clone(&self.disk));
         let trusted = (self.iter_share_configurations().map(Arc::as_ref)).chain(trusted);
         let genesis =
@@ -250,6 +314,23 @@ impl RecoveringMember {
             validator.get_reader().import_sender_index(&copies)?;
         }
         Ok(abandoned)
+    }
+
+    /// Fails if the member has begun to replace its group key, and `generation` has no later one.
+    fn check_offline_change(&self, generation: &Generation) -> Result<()> {
+        let (directory, genesis) = (self.store.config.to_key_directory(), &self.store.genesis);
+        if let Some(OfflineChange { parent, .. }) = OfflineChange::load(&directory, genesis)?
+            && genesis.get_latest_generation() != Some(generation)
+        {
+            let key_epoch =
+                (generation.configuration.change.key.as_ref()).map_or(0, |it| it.first_epoch);
+            ensure!(
+                key_epoch > parent.change.epoch,
+                "the generation keeps a group key that this member is replacing, and that may be stolen; propose again with --configuration and the file that `morrow reconfigure finish` wrote. To keep that key, delete {}",
+                OfflineChange::get_path(&directory).display()
+            );
+        }
+        Ok(())
     }
 
     fn open_archive(&self) -> Result<Option<OpenArchive>> {

@@ -217,7 +217,21 @@ fn quorum_of_operators_confirms_a_correct_step_without_a_restart() {
 }
 
 #[test]
-fn restart_of_a_quorum_confirms_a_correct_step_of_under_a_day() {
+fn restart_of_every_validator_does_not_confirm_a_wrong_step() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [HOUR_MS; 4]);
+    cluster.run_for(5000);
+    for _ in 0..2 {
+        restart_all(&mut cluster, HOUR_MS);
+        cluster.run_for(40_000);
+        assert_true_block_time(&mut cluster);
+    }
+    restart_all(&mut cluster, 0);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn quorum_of_operators_confirms_a_correct_step_after_a_restart() {
     let mut cluster = Cluster::new(4, Parameters::default());
     restart_all(&mut cluster, -23 * HOUR_MS);
     set_clock_errors(&mut cluster, [0; 4]);
@@ -226,9 +240,66 @@ fn restart_of_a_quorum_confirms_a_correct_step_of_under_a_day() {
         cluster.cut_power(index);
         cluster.start(index);
     }
-    cluster.run_for(60_000);
+    cluster.run_for(30_000);
+    assert!(matches!(
+        cluster.get_status(1).unconfirmed_time,
+        Some(UnconfirmedTime::Step { .. })
+    ));
+    confirm_time(&mut cluster, 1..4);
     assert_true_block_time(&mut cluster);
     assert_same_receipt(&mut cluster, 1, &early_receipt);
+}
+
+#[test]
+fn validator_that_missed_the_confirmation_of_a_step_ends_a_stall() {
+    let mut cluster = Cluster::new(4, Parameters::default());
+    restart_all(&mut cluster, -HOUR_MS);
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(5000);
+    cluster.cut_power(3);
+    confirm_time(&mut cluster, 0..3);
+    cluster.cut_power(2);
+    cluster.run_for(120_000);
+    cluster.start(3);
+    cluster.run_for(15_000);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn start_beyond_the_max_outage_expires_no_id_of_the_true_time() {
+    let mut cluster = start_cluster(None);
+    cluster.max_outage_ms = Some(60_000);
+    restart_all(&mut cluster, HOUR_MS);
+    cluster.run_for(90_000);
+    assert!(matches!(
+        cluster.get_status(0).unconfirmed_time,
+        Some(UnconfirmedTime::Jump { .. })
+    ));
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(60_000);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn max_outage_counts_only_the_time_before_a_start() {
+    for (stopped_ms, cut_off_ms) in [(50_000, 600_000), (600_000, 3000)] {
+        let mut cluster = start_cluster(None);
+        cluster.max_outage_ms = Some(60_000);
+        (0..4).for_each(|index| cluster.cut_power(index));
+        cluster.run_for(stopped_ms);
+        cluster.set_filter(|_, _, _| false);
+        (0..4).for_each(|index| cluster.start(index));
+        cluster.run_for(cut_off_ms);
+        cluster.heal();
+        cluster.run_for(30_000);
+        let needs_confirmation = cluster.get_status(0).unconfirmed_time.is_some();
+        assert_eq!(needs_confirmation, stopped_ms > 60_000);
+        if needs_confirmation {
+            confirm_time(&mut cluster, 0..3);
+        }
+        cluster.run_for(60_000);
+        assert_true_block_time(&mut cluster);
+    }
 }
 
 #[test]

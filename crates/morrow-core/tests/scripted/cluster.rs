@@ -87,6 +87,7 @@ pub struct Cluster {
     pub job_count: usize,
     /// For the validators that start later.
     pub storage_options: Options,
+    pub max_outage_ms: Option<u64>,
     pub timing: Timing,
     /// The Ed25519 signatures that all validators have verified.
     pub signature_count: usize,
@@ -153,6 +154,7 @@ impl Cluster {
             answers: BTreeMap::new(),
             job_count: 0,
             storage_options: Options::default(),
+            max_outage_ms: None,
             timing: Timing::default(),
             signature_count: 0,
             job_duration: Duration::ZERO,
@@ -204,6 +206,7 @@ impl Cluster {
             max_epoch: None,
             protocol: Default::default(),
             retention_ms: self.storage_options.retention_ms,
+            max_outage_ms: self.max_outage_ms,
             genesis: self.genesis.clone(),
             keyring: Arc::new(GenesisKeyring {
                 keys: EpochKeys {

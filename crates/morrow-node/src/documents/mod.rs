@@ -16,8 +16,8 @@ pub(crate) use self::change_summary::ChangeSummary;
 pub(crate) use self::record_copies::RecordCopies;
 pub(crate) use self::records::RecordApplier;
 pub use self::records::{
-    check_record_certificates, list_own_client_subjects, read_record_authorities,
-    read_record_certificates,
+    check_joiner_certificate, check_record_certificates, list_own_client_subjects,
+    read_record_authorities, read_record_certificates,
 };
 pub(crate) use self::replicator::{DocumentInbox, spawn_replicator};
 pub use self::scope::DocumentScope;

@@ -21,14 +21,21 @@ struct AppliedRecord {
 pub struct RecordApplier {
     authenticator: Authenticator,
     peer_addresses: PeerAddresses,
+    /// See [`morrow_types::Genesis::get_min_client_record_version`].
+    min_client_version: u64,
     records: BTreeMap<MemberId, AppliedRecord>,
 }
 
 impl RecordApplier {
-    pub fn new(authenticator: Authenticator, peer_addresses: PeerAddresses) -> Self {
+    pub fn new(
+        authenticator: Authenticator,
+        peer_addresses: PeerAddresses,
+        min_client_version: u64,
+    ) -> Self {
         Self {
             authenticator,
             peer_addresses,
+            min_client_version,
             records: BTreeMap::new(),
         }
     }
@@ -43,7 +50,8 @@ impl RecordApplier {
             has_new_record |= unchanged.is_none();
             self.records.insert(
                 member,
-                unchanged.unwrap_or_else(|| parse_record(member, document)),
+                unchanged
+                    .unwrap_or_else(|| parse_record(member, document, self.min_client_version)),
             );
         }
         if has_new_record || !previous.is_empty() {
@@ -67,11 +75,19 @@ impl RecordApplier {
     }
 }
 
-fn parse_record(member: MemberId, document: &Arc<Document>) -> AppliedRecord {
-    let record: MemberRecord = document
+fn parse_record(
+    member: MemberId,
+    document: &Arc<Document>,
+    min_client_version: u64,
+) -> AppliedRecord {
+    let mut record: MemberRecord = document
         .decode_body()
         .expect("the set has validated the record");
     tracing::debug!(%member, version = document.version, "applied a member record");
+    if document.version < min_client_version && !record.client_certificates.is_empty() {
+        tracing::warn!(%member, "a member record precedes the latest generation, so its clients are refused until that member runs `morrow member publish --client`");
+        record.client_certificates.clear();
+    }
     let certificates = record.client_certificates.iter();
     AppliedRecord {
         document: document.clone(),
@@ -116,6 +132,23 @@ pub fn check_record_certificates(
             certificate.format_subject(),
             current.next_member_id
         );
+    }
+    Ok(())
+}
+
+/// Fails if the joiner's client certificate at `path` would count as its sponsor's own, and so keep its
+/// access after the joiner's removal. `current` has the current members.
+pub fn check_joiner_certificate(path: &Path, current: &Change) -> Result<()> {
+    for certificate in CertificateFile::read_client_certificates(path)?.certificates {
+        let is_sponsor = |id: &MemberId| parse_client_certificate(*id, &certificate.der).is_ok();
+        if let Some(sponsor) = current.members.iter().map(|it| it.id).find(is_sponsor) {
+            ensure!(
+                find_first_joiner_id(&certificate).is_some(),
+                "{} counts as a client of member {sponsor}, and would keep its access after this joiner's removal; that member must replace it in its record by one with `-subj /OU=morrow-member-{sponsor}/OU=morrow-joiner-{}/CN=NAME`",
+                path.display(),
+                current.next_member_id
+            );
+        }
     }
     Ok(())
 }

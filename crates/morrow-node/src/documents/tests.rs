@@ -361,34 +361,6 @@ fn key_directory_keeps_the_latest_record_for_a_restored_data_directory() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_replaced_record_does_not_return_with_a_restored_key_directory() {
-    let fixture = Fixture::new();
-    let [current, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    // Returns the version that applies after a start with `held_version` in the data directory.
-    let start_validator = |key_directory: &std::path::Path, held_version| {
-        let data_directory = tempfile::tempdir().unwrap();
-        let scope = fixture.create_set().get_scope().clone();
-        let store = DocumentStore::open(data_directory.path(), scope);
-        (store.add_copy(&fixture.sign_record(held_version, "a:1"))).unwrap();
-        let mut copies = RecordCopies::open(key_directory, MemberId(0));
-        copies.restore_records(&store);
-        copies.save_next_record(&store, Instant::now());
-        store.read_set(|set| set.iter_records().next().map(|it| it.1.version))
-    };
-    for directory in [&current, &backup] {
-        assert_eq!(start_validator(directory.path(), 1), Some(1));
-    }
-    assert_eq!(start_validator(current.path(), 2), Some(2));
-    assert_eq!(start_validator(current.path(), 1), Some(2));
-    assert_ne!(
-        start_validator(backup.path(), 1),
-        Some(1),
-        "known issue: the replaced record, with its client certificates, applies again"
-    );
-}
-
-#[test]
 fn readiness_with_an_invalid_signature_does_not_count() {
     let fixture = Fixture::new();
     let ((mut set, change), configuration) = (fixture.create_proposed_set(3), Digest([7; 32]));

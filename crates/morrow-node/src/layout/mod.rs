@@ -123,6 +123,7 @@ impl NetworkLayout {
             id_directory: None,
             retention_hours: None,
             require_retention: false,
+            max_outage_seconds: None,
             worker_threads: None,
             timeline_file: None,
             backup_command: Vec::new(),

@@ -95,7 +95,11 @@ impl Starter<'_> {
         let document_inbox = spawn_replicator(
             supervisor,
             document_store.clone(),
-            RecordApplier::new(authenticator.clone(), peer_addresses.clone()),
+            RecordApplier::new(
+                authenticator.clone(),
+                peer_addresses.clone(),
+                setup.genesis.get_min_client_record_version(),
+            ),
             RecordCopies::open(&setup.config.get_id_directory()?, setup.index),
             genesis.clone(),
             snapshot.clone(),

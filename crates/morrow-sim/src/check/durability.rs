@@ -59,6 +59,7 @@ impl SyncedRecords {
             | LogRecord::LegacyRecovery
             | LogRecord::LegacyCopiedLog
             | LogRecord::Generation(_)
+            | LogRecord::GenerationApproval(_)
             | LogRecord::GenerationEnd(_) => {}
         }
     }

@@ -301,7 +301,9 @@ impl Cluster {
                     ..Consent::default()
                 };
                 let result = self.run_command(index, |node, verifier, now_ms| {
-                    open_validator(node, verifier)?.check_proposal(&generation, consent, now_ms)
+                    let mut validator = open_validator(node, verifier)?;
+                    validator.check_proposal(&generation, consent, now_ms)?;
+                    validator.record_approval(&generation)
                 });
                 if let (Ok(()), _)
                 | (

@@ -113,6 +113,7 @@ impl Node {
             max_epoch: None,
             protocol: Default::default(),
             retention_ms: options.retention_ms,
+            max_outage_ms: None,
             keyring: Arc::new(MemberKeyring {
                 ceremonies: setup.ceremonies.clone(),
                 member: self.member,

@@ -44,6 +44,7 @@ impl World<'_, '_> {
             max_epoch: None,
             protocol: state.binary.to_protocol_support(),
             retention_ms: scenario.protocol.retention_ms,
+            max_outage_ms: None,
             genesis: self.keys.genesis.clone(),
             keyring: Arc::new(MemberKeyring {
                 ceremonies: self.epochs.ceremonies.clone(),

@@ -5,9 +5,11 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use morrow_types::{SENDER_PREFIX_END, SenderSummary};
+use morrow_types::{DurableBlock, Height, SENDER_PREFIX_END, SenderSummary};
 
 use super::SenderIndexer;
+use super::entry::Entry;
+use super::run::Run;
 use crate::BlockReader;
 use crate::error::Result;
 
@@ -22,10 +24,47 @@ pub struct SenderIndexCopy {
 }
 
 impl SenderIndexCopy {
+    /// Returns the copy of the verified `block` alone.
+    pub fn from_block(block: &DurableBlock) -> Self {
+        let header = &block.certified.header;
+        let entries =
+            (block.body.iter()).map(|it| Entry::new(&it.get_sender(), header.height.0, 0));
+        Self {
+            first_height: header.height.0,
+            timestamps_ms: vec![header.timestamp_ms],
+            last_heights: entries
+                .map(|it| (it.get_sender_prefix(), it.get_height()))
+                .collect(),
+        }
+    }
+
+    /// Adds `other` if it continues this copy, and otherwise returns it.
+    pub fn append_copy(&mut self, other: Self) -> Option<Self> {
+        if other.first_height != self.get_heights().end {
+            return Some(other);
+        }
+        self.timestamps_ms.extend(other.timestamps_ms);
+        self.last_heights.extend(other.last_heights);
+        None
+    }
+
+    /// Returns a height at which this copy has a sender that the union of `copies` would hide.
+    pub fn find_omitted_height(&self, copies: &[Self]) -> Option<Height> {
+        (self.last_heights.iter())
+            .find(|(prefix, height)| is_omitted(copies, **prefix, **height))
+            .map(|(_, height)| Height(*height))
+    }
+
     /// Returns the heights of the blocks.
     pub fn get_heights(&self) -> Range<u64> {
         self.first_height..(self.first_height).saturating_add(self.timestamps_ms.len() as u64)
     }
+}
+
+/// Returns whether some of `copies` cover `height`, and none of those allows a transfer of `prefix` there.
+fn is_omitted(copies: &[SenderIndexCopy], prefix: u64, height: u64) -> bool {
+    let covering = (copies.iter()).filter(|it| it.get_heights().contains(&height));
+    (covering.map(|it| it.last_heights.get(&prefix)).max()).is_some_and(|last| last < Some(&height))
 }
 
 impl BlockReader {
@@ -36,20 +75,39 @@ impl BlockReader {
         Ok(indexer.list_gaps())
     }
 
-    /// Copies the longest part of the index that has no gap. No [`SenderIndexer`] may be running.
-    pub fn export_sender_index(&self) -> Result<SenderIndexCopy> {
+    /// Returns the runs and the heights of the longest part of the index that has no gap.
+    fn find_longest_index_part(&self) -> Result<(Vec<Run>, Range<u64>)> {
         SenderIndexer::new(self).load_runs()?;
         let runs = Vec::from_iter(self.store.senders.lock_runs().values().copied());
         let parts = runs.chunk_by(|left, right| left.last_height + 1 == right.first_height);
-        let (runs, heights) = parts
+        Ok(parts
             .map(|runs| {
                 (
-                    runs,
+                    runs.to_vec(),
                     runs[0].first_height..runs[runs.len() - 1].last_height + 1,
                 )
             })
             .max_by_key(|(_, heights)| heights.end - heights.start)
-            .unwrap_or((&[], 1..1));
+            .unwrap_or((Vec::new(), 1..1)))
+    }
+
+    /// Returns a height at which [`Self::export_sender_index`] would add a sender that the union of
+    /// `copies` hides. No [`SenderIndexer`] may be running.
+    pub fn find_omitted_height(&self, copies: &[SenderIndexCopy]) -> Result<Option<Height>> {
+        for run in self.find_longest_index_part()?.0 {
+            for entry in run.iter_entries(&self.store.directory, None)? {
+                let entry = entry?;
+                if is_omitted(copies, entry.get_sender_prefix(), entry.get_height()) {
+                    return Ok(Some(Height(entry.get_height())));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Copies the longest part of the index that has no gap. No [`SenderIndexer`] may be running.
+    pub fn export_sender_index(&self) -> Result<SenderIndexCopy> {
+        let (runs, heights) = self.find_longest_index_part()?;
         let mut last_heights = BTreeMap::new();
         for run in runs {
             for entry in run.iter_entries(&self.store.directory, None)? {

@@ -145,6 +145,29 @@ fn only_the_operator_confirms_a_step_and_only_once() {
 }
 
 #[test]
+fn start_subtracts_a_recorded_step_unless_it_was_confirmed_or_corrected() {
+    let mut log = Log::start(0);
+    log.add_blocks(5, HOUR_MS);
+    for (error_ms, operator_error_ms, expected_ms) in [
+        (HOUR_MS, None, 0),
+        (HOUR_MS, Some(-1000), 0),
+        (HOUR_MS, Some(HOUR_MS), HOUR_MS),
+        (0, None, 0),
+    ] {
+        let (network, true_ms) = (&log.network, log.block_ms + 600_000);
+        let unix_ms = true_ms.strict_add_signed(error_ms);
+        let mut witness = ClockWitness::new(Duration::ZERO, unix_ms, log.block_ms)
+            .with_recorded_step(network, &log.clock);
+        if let Some(error_ms) = operator_error_ms {
+            let operator_ms = log.block_ms.strict_add_signed(error_ms);
+            witness.confirm_time(network, Duration::ZERO, unix_ms, operator_ms);
+        }
+        let reading = witness.read_clocks(network, Duration::ZERO, unix_ms, log.block_ms);
+        assert_eq!(reading.witnessed_ms, true_ms.strict_add_signed(expected_ms));
+    }
+}
+
+#[test]
 fn jump_of_over_a_day_needs_a_confirmation_of_the_preceding_day() {
     assert!(Log::start(DAY_MS).accepts_own_time(DAY_MS));
     assert!(!Log::start(DAY_MS + 1).accepts_own_time(DAY_MS + 1));
@@ -198,6 +221,15 @@ fn block_time_follows_a_step_up_to_the_budget() {
 #[should_panic(expected = "known issue")]
 fn known_issue_block_time_follows_no_wrong_step_within_the_budget() {
     assert_eq!(Log::start(0).add_blocks(1, BUDGET_MS), 0, "known issue");
+}
+
+/// The wall clock is 600 s behind after the pause, and is then corrected.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_block_time_is_right_after_a_pause_that_no_clock_counts() {
+    let mut log = Log::start(0);
+    log.add_blocks(5, 0);
+    assert_eq!(log.add_blocks(5, 600_000), 600_000, "known issue");
 }
 
 #[test]

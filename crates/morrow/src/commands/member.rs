@@ -108,6 +108,9 @@ fn run_list(arguments: &ListArguments) -> Result<()> {
                 record.peer_address,
                 url.as_deref().unwrap_or("no URL")
             );
+            if count > 0 && version < network.genesis.get_min_client_record_version() {
+                description.push_str(", which are refused because the record precedes the latest generation");
+            }
             json!({ "version": version, "address": record.peer_address, "api_url": url, "client_certificate_count": count })
         });
         if arguments.json {

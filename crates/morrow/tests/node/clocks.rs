@@ -253,6 +253,35 @@ async fn start_under_a_wrong_year_makes_no_block_and_cannot_be_confirmed_with_th
     assert!(receipts[0].certified.header.timestamp_ms <= get_unix_ms());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_restart_during_a_step_nor_a_start_beyond_max_outage_misdates_a_receipt() {
+    let mut clocks = ClockNetwork::start().await;
+    let assert_true_time = async |clocks: &ClockNetwork| {
+        let receipts = clocks.network.submit_transfers(1, 0).await;
+        assert!(receipts[0].certified.header.timestamp_ms <= get_unix_ms() + 2000);
+    };
+    clocks.stop_and_set_error(HOUR_SECONDS);
+    for index in ALL {
+        (clocks.network).edit_config(index, |config| config.max_outage_seconds = Some(150));
+    }
+    clocks.spawn_validators();
+    ALL.for_each(|index| clocks.wait_for_readiness_failure(index, "max_outage_seconds"));
+    clocks.set_error(ALL, 0);
+    ALL.for_each(|index| clocks.network.wait_until_ready(index));
+    assert_true_time(&clocks).await;
+
+    clocks.set_error(ALL, HOUR_SECONDS);
+    for index in ALL {
+        clocks.wait_for_metric(index, LAG, HOUR_SECONDS - 200..HOUR_SECONDS + 200);
+        (clocks.network).edit_config(index, |config| config.max_outage_seconds = None);
+    }
+    assert_true_time(&clocks).await;
+    clocks.stop_and_set_error(HOUR_SECONDS);
+    clocks.spawn_validators();
+    ALL.for_each(|index| clocks.wait_for_readiness_failure(index, "receipts are dated"));
+    assert_true_time(&clocks).await;
+}
+
 /// To a process, a pause that its virtual machine does not count is a step of the wall clock.
 #[tokio::test(flavor = "multi_thread")]
 async fn paused_machines_fail_readiness_until_their_time_is_confirmed() {

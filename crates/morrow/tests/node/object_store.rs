@@ -14,7 +14,7 @@ use crate::observer::OBSERVER;
 use crate::support::*;
 
 impl TestNetwork {
-    fn get_store_url(&self) -> String {
+    pub fn get_store_url(&self) -> String {
         format!(
             "file://{}",
             self.get_genesis_path().with_file_name("store").display()

@@ -50,7 +50,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ))?;
         }
         print_line(
-            "A restored member record can admit a revoked certificate. Once the validators run, repeat `morrow member publish` with every field",
+            "Validators refuse the clients of each member record until it is published again. Once they run, repeat `morrow member publish` with every field",
         )?;
         print_line(
             "The generation cancels every approved or scheduled change that its members and parameters lack. Propose each again",

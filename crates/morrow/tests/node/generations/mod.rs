@@ -413,7 +413,14 @@ fn undeclared_rollback_of_a_quorum_is_named_as_a_fork_and_repaired() {
 
 /// Only validator 3 keeps the sender index of the pruned blocks, and a client needs f + 1 = 2 answers.
 fn create_network_with_one_index_holder() -> TestNetwork {
-    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"]);
+    leave_one_index_holder(initialize_with_short_lifetime())
+}
+
+fn initialize_with_short_lifetime() -> TestNetwork {
+    TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"])
+}
+
+fn leave_one_index_holder(mut network: TestNetwork) -> TestNetwork {
     for name in ["idle", "used"] {
         network.read_output(&format!(
             "keygen --output {name}.key --genesis genesis.json"
@@ -499,4 +506,45 @@ fn sender_index_is_installed_only_with_its_confirmed_digest() {
         1,
         "another digest",
     );
+}
+
+#[test]
+fn member_with_an_index_or_an_archive_approves_no_copy_that_omits_a_sender() {
+    let network = initialize_with_short_lifetime();
+    network.run_script("mkdir store");
+    let url = network.get_store_url().parse().unwrap();
+    network.edit_config(0, |it| {
+        it.archive = Some(morrow_node::ArchiveConfig::new(url))
+    });
+    let mut network = leave_one_index_holder(network);
+    network.catch_up_prepared_founders();
+    network.run_script("rm -f validator-[012]/data/senders-*");
+    for id in 0..VALIDATOR_COUNT {
+        network.read_output(&format_step("prepare", id));
+    }
+    let export_index = |id| {
+        let output = network.read_output(&format_step("export-index", id));
+        output.split_whitespace().last().unwrap().to_owned()
+    };
+    let true_copy = network.read_file(&format!("channel/sender-index-{}.bin", export_index(3)));
+    type CopyFile = (morrow_crypto::Digest, u64, Vec<u64>, Vec<(u64, u64)>);
+    let mut file: CopyFile = borsh::from_slice(&true_copy).unwrap();
+    file.3.clear();
+    let bytes = morrow_types::encode(&file);
+    let digest = morrow_crypto::hash_parts(&[&bytes]);
+    let path = format!("channel/sender-index-{digest}.bin");
+    std::fs::write(network.directory.path().join(path), bytes).unwrap();
+
+    let mut flags = format!("--sender-index {digest}");
+    let id = network.propose_generation(&flags);
+    for member in [0, 3] {
+        let step = format_step(&format!("approve --id {id} {flags}"), member);
+        assert_failure(&network.run_client(&step), 1, "omit a sender");
+    }
+    // Member 0 has only its archive, and its copy completes the false one.
+    flags += &format!(" --sender-index {}", export_index(0));
+    let id = network.propose_generation(&flags);
+    for member in [0, 1, 3] {
+        network.read_output(&format_step(&format!("approve --id {id} {flags}"), member));
+    }
 }

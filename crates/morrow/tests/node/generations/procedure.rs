@@ -274,6 +274,38 @@ fn repeated_propose_keeps_the_approved_generation() {
 }
 
 #[test]
+fn member_neither_approves_nor_installs_a_generation_before_one_that_it_has_approved() {
+    let (mut network, earlier_id) = create_approved_network();
+    network.run_script("mv channel/generation.json earlier.json");
+    let later_id = network.propose_generation("");
+    network.run_steps(&format!("approve --id {later_id}"), 0..1);
+    network.run_script("mv earlier.json channel/generation.json");
+    for step in ["approve", "install"] {
+        network.assert_step_failure(
+            &format!("{step} --id {earlier_id}"),
+            0,
+            "has approved another generation",
+        );
+    }
+    // It joins the earlier one only after a quorum has started that without it.
+    network.run_steps(&format!("install --id {earlier_id}"), 1..4);
+    network.run_script("cp validator-1/genesis.json . && cp genesis.json validator-0");
+    network.start_validators(0..4);
+    network.check_common_log();
+}
+
+#[test]
+fn generation_does_not_keep_a_key_that_the_member_is_replacing() {
+    let (network, id) = create_approved_network();
+    network.read_output("reconfigure card --offline --genesis genesis.json --output card.json --config validator-0/config.toml");
+    for step in ["approve", "install"] {
+        network.assert_step_failure(&format!("{step} --id {id}"), 0, "may be stolen");
+    }
+    network.run_script("rm validator-0/offline-change.json");
+    network.run_steps(&format!("install --id {id}"), 0..1);
+}
+
+#[test]
 fn repeated_prepare_does_not_end_the_installed_generation() {
     let (mut network, id) = create_approved_network();
     network.run_steps(&format!("install --id {id}"), 0..4);

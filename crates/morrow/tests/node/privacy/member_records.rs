@@ -27,6 +27,8 @@ fn create_client_from(
     );
     let certificate = parameters.self_signed(&key).unwrap().pem();
     tls.network.write_file(&format!("{name}.pem"), &certificate);
+    let key_path = tls.network.directory.path().join(format!("{name}.key"));
+    morrow_keys::create_secret_file(&key_path, key.serialize_pem()).unwrap();
     tls.create_connector(&certificate, &key.serialize_pem())
 }
 
@@ -228,6 +230,66 @@ async fn connector_trusts_only_the_authority_in_the_latest_record() {
     let flags = format!("--ca-certificate {}", credentials.ca_certificate.display());
     network.read_output(&format_publish_command(0, &flags));
     wait_until_closed(stream).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoked_client_does_not_return_with_backups_of_every_directory() {
+    let mut tls = TlsNetwork::initialize();
+    tls.network.start_validators(0..VALIDATOR_COUNT);
+    let [revoked, renewed, other] = [("revoked", 2), ("renewed", 2), ("other", 3)]
+        .map(|(name, member)| create_client(&tls, name, member));
+    publish_client(&tls.network, 2, "revoked");
+    wait_until_admitted(&revoked).await;
+    tls.network.stop_founders(Signal::TERM);
+    tls.network
+        .run_script("mkdir backup && cp -a validator-? backup");
+    tls.network.start_validators(0..VALIDATOR_COUNT);
+    publish_client(&tls.network, 2, "renewed");
+    tls.network.stop_founders(Signal::KILL);
+    tls.network
+        .run_script("rm -r validator-? && cp -a backup/* .");
+    tls.network.start_new_generation();
+
+    publish_client(&tls.network, 3, "other");
+    wait_until_admitted(&other).await;
+    for _ in 0..10 {
+        assert!(revoked.get_status().await.is_err());
+    }
+    let members = tls.network.read_output("member list --directory .");
+    assert_eq!(members.matches("which are refused").count(), 1, "{members}");
+    let output = (tls.network).run_client(&format_publish_command(2, "--address a:1"));
+    assert_failure(&output, 2, "pass the current ones with --client");
+    publish_client(&tls.network, 2, "renewed");
+    wait_until_admitted(&renewed).await;
+    assert!(revoked.get_status().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn joiner_writes_no_card_with_a_certificate_that_outlives_its_removal() {
+    let mut tls = TlsNetwork::initialize();
+    tls.network.start_validators(0..VALIDATOR_COUNT);
+    let marked = create_sponsored_client(&tls, "marked", 4);
+    create_client(&tls, "unmarked", 1);
+    publish_client(&tls.network, 1, "marked.pem unmarked");
+    wait_until_admitted(&marked).await;
+    let network = &tls.network;
+    network.write_file("authority.pem", tls.authority.pem());
+    network.read_output(
+        "reconfigure join --genesis genesis.json --address 127.0.0.1:7012 --output joiner",
+    );
+    let write_card = |name: &str| {
+        network.run_client(&format!(
+            "reconfigure card --genesis genesis.json --config joiner/config.toml --output card.json --name joiner --address 127.0.0.1:7012 --node https://{} --tls-ca-certificate authority.pem --tls-certificate {name}.pem --tls-private-key {name}.key",
+            network.get_address(0, 1)
+        ))
+    };
+    assert_failure(
+        &write_card("unmarked"),
+        1,
+        "/OU=morrow-member-1/OU=morrow-joiner-4/",
+    );
+    let output = write_card("marked");
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

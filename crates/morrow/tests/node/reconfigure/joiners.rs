@@ -103,6 +103,53 @@ fn joiner_writes_a_new_card_after_a_failed_attempt() {
     (1..5).for_each(|id| network.wait_until_only_current_secrets_remain(id));
 }
 
+/// In the failed attempt, the joiner has `failed_id`, and another one the other of the ids 4 and 5.
+fn check_joiner_with_a_share_of_an_earlier_epoch(failed_id: usize) {
+    let mut network = start_network_with_joiner();
+    network.run_members(0..4, "card --directory . --output {id}.json");
+    let address = network.get_address(5, 0);
+    network.read_output(&format!(
+        "reconfigure join --genesis genesis.json --address {address} --output validator-5"
+    ));
+    for id in 4..6 {
+        let address = network.get_address(id, 0);
+        network.run_members(
+            id..id + 1,
+            &format!(
+                "card --directory . --output {id}.json --name joiner-{id} --address {address}"
+            ),
+        );
+    }
+    network.read_output(&format!(
+        "reconfigure propose --directory . --channel failed 0.json 1.json 2.json 3.json {failed_id}.json {}.json", 9 - failed_id
+    ));
+    network.approve_change(0..4, "failed");
+    network.complete_ceremony(0..6, "failed");
+    network.run_members(4..5, "finish --channel failed");
+    network.run_script("rm -r validator-5");
+    for _ in 0..2 {
+        network.read_output("reconfigure rehearse --directory . --timeout 90");
+    }
+    complete_ceremony_with_joiner(&network, "retry");
+    if failed_id != JOINER {
+        network.assert_member_failure(JOINER, "finish --channel retry", "delete `epochs`");
+        network.run_script("rm -r validator-4/epochs validator-4/data");
+    }
+    activate_change(&mut network, "retry");
+    network.wait_for_metric(JOINER, "morrow_voting", 1.0);
+    network.wait_until_only_current_secrets_remain(JOINER);
+}
+
+#[test]
+fn joiner_with_a_share_of_an_abandoned_change_joins_a_later_epoch() {
+    check_joiner_with_a_share_of_an_earlier_epoch(4);
+}
+
+#[test]
+fn joiner_with_a_share_of_an_abandoned_change_joins_under_another_id() {
+    check_joiner_with_a_share_of_an_earlier_epoch(5);
+}
+
 #[test]
 fn rehearsal_skips_a_joiner_that_starts_afterwards() {
     let mut network = TestNetwork::start(&[]);

@@ -139,6 +139,33 @@ fn change_waits_for_the_backup_and_survives_crashes_and_its_withdrawal() {
     network.run_script("cmp backup/epochs/*/validator.key validator-2/epochs/*/validator.key");
 }
 
+/// No member can publish the withdrawn change again before its handover.
+#[test]
+fn skipped_member_gets_its_share_although_every_other_has_proposed_another_change() {
+    let mut network = TestNetwork::start(&[]);
+    let activation_time = std::time::SystemTime::now() + std::time::Duration::from_secs(30);
+    let time = humantime::format_rfc3339_seconds(activation_time);
+    let digest = network.publish_change(1, &format!("--refresh --activation-time {time}"));
+    network.stop_validator(0, Signal::KILL);
+    network.approve_digest(1..4, &digest);
+    network.wait_until_unready(json!([0]));
+    network.run_members(
+        1..4,
+        &format!("skip --directory . --digest {digest} --members 0"),
+    );
+    (1..4).for_each(|id| {
+        network.wait_for_status_field(id, "/packages/0/preparation", "prepared".into())
+    });
+    for id in 1..4 {
+        network.publish_change(id, &format!("--lane-weight {id}=2"));
+    }
+    network.terminate_validators(1..4);
+    network.start_validators(1..4);
+    network.wait_for_durable_epoch(1);
+    network.start_validators(0..1);
+    network.wait_for_log(0, "Wrote the share of member 0 for epoch 1");
+}
+
 #[test]
 fn admin_refuses_a_card_whose_secret_its_validator_lacks() {
     let network = TestNetwork::start(&[]);
