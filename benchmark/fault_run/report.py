@@ -138,7 +138,9 @@ def print_load(results: list[Result], logs: dict[str, EventLog], origin: float) 
     histograms = [load["honest_latency"] for load in loads.values()]
     quantiles = {it: compute_quantile_ms(histograms, it) for it in (0.5, 0.9, 0.99, 1)}
     print(f"Transfers: {dict(count_statuses(results))}. Latency quantiles in ms: {quantiles}")
-    for first, last in list_ranges(set(range(max(receipt_seconds))) - receipt_seconds)[1:]:
+    for first, last in list_ranges(set(range(max(receipt_seconds, default=0))) - receipt_seconds)[
+        1:
+    ]:
         if last - first + 1 >= MIN_GAP_SECONDS:
             print(f"No receipt came from {first} to {last + 1} s.")
     for first, last in list_ranges(set(slow_seconds)):
