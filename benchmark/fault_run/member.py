@@ -113,7 +113,9 @@ class Member:
         self._context.run_morrow("reconfigure", *arguments, "--config", self._config)
 
     def _publish_record(self) -> None:
-        flags: list[object] = [*self._own_node, "--config", self._config]
+        # A single `--node` cannot confirm the member's latest record.
+        nodes = ["--directory", self._context.network.directory]
+        flags: list[object] = [*nodes, "--config", self._config]
         if self._member == self._context.joiner:
             card = json.loads((self._directory / "card.json").read_text())
             flags += ["--address", re.findall(r"'address': '(.*?)'", str(card))[0]]

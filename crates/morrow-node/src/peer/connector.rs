@@ -108,7 +108,10 @@ impl Connector {
     async fn follow_admission(&self, peer: MemberId, names: &[String]) {
         let roster = &self.handshaker.roster;
         loop {
-            roster.wait_until_admitted(peer, true).await;
+            tokio::select! {
+                () = roster.wait_until_admitted(peer, true) => {}
+                () = self.poll_notices(peer, names) => {}
+            }
             tokio::select! {
                 () = self.maintain_peer(peer, names) => {}
                 () = self.poll_notices(peer, names) => {}

@@ -64,6 +64,10 @@ struct State {
 }
 
 impl State {
+    fn is_admitted(&self, member: MemberId) -> bool {
+        self.grants.values().any(|grant| grant.member == member)
+    }
+
     /// The current epoch has the last word on whose an identity is.
     fn update_grants(&mut self) {
         let current = &self.table.configuration.change;
@@ -334,12 +338,15 @@ impl PeerRoster {
 
     /// Waits until whether both `peer` and this member are admitted equals `expected`.
     pub async fn wait_until_admitted(&self, peer: MemberId, expected: bool) {
-        let is_expected = |state: &State| {
-            let is_admitted =
-                |id: &MemberId| state.grants.values().any(|grant| grant.member == *id);
-            [peer, self.member].iter().all(is_admitted) == expected
-        };
+        let is_expected =
+            |state: &State| (state.is_admitted(peer) && state.is_admitted(self.member)) == expected;
         self.wait_until(is_expected).await;
+    }
+
+    /// Returns whether this member knows that it has left, and therefore dials no peer.
+    pub fn has_left(&self) -> bool {
+        self.get_configuration().change.has_departed(self.member)
+            && !self.state.borrow().is_admitted(self.member)
     }
 }
 

@@ -78,8 +78,10 @@ impl DepartureNotices {
             ..
         } = &*self.setup;
         let current = keyring.roster.get_configuration();
-        let is_needed =
-            keyring.roster.is_refused_by(peer) && !self.has_notice.load(Ordering::Relaxed);
+        // A genesis file can show the removal, but its generation may never start.
+        let has_left = keyring.roster.has_left();
+        let is_needed = (keyring.roster.is_refused_by(peer) || has_left)
+            && !self.has_notice.load(Ordering::Relaxed);
         let Some(sender) = current.change.find_member(peer).filter(|_| is_needed) else {
             return Ok(());
         };
@@ -103,11 +105,17 @@ impl DepartureNotices {
         );
         let has_departed = handover.configuration.change.has_departed(keyring.member);
         ensure!(
-            handover.get_epoch() >= current.change.epoch + u64::from(!has_departed),
+            (has_left && has_departed)
+                || handover.get_epoch() >= current.change.epoch + u64::from(!has_departed),
             "the handover neither removes this member nor starts a later epoch"
         );
         if has_departed && !self.has_notice.swap(true, Ordering::Relaxed) {
-            let (keyring, configuration) = (keyring.clone(), handover.configuration.clone());
+            let keyring = keyring.clone();
+            let configuration = if has_left {
+                current.clone()
+            } else {
+                handover.configuration.clone()
+            };
             tokio::spawn(async move {
                 // The machine first syncs the handover, so that a restart needs no share.
                 keyring.roster.wait_for_configuration(&configuration).await;

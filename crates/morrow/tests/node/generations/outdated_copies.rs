@@ -31,6 +31,26 @@ fn known_issue_key_backups_from_before_a_handover_resume_no_retired_shares() {
 }
 
 #[test]
+fn member_that_the_generation_lacks_erases_its_share_once_a_peer_proves_its_removal() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_validator(3, Signal::TERM);
+    network.read_output("reconfigure rehearse --directory . --add 1 --remove 3");
+    network.start_validators(4..5);
+    network.write_receipt("first.json");
+    for id in [0, 1, 2, 4] {
+        network.stop_validator(id, Signal::TERM);
+    }
+    network.run_script("mv validator-3 removed");
+    network.read_output("recover rehearse --directory .");
+    network.run_script("mv removed validator-3");
+    network.spawn_validators(3..4);
+    network.wait_for_unready_reason(3, "cannot vote");
+    assert_eq!(network.count_sharings(3), 1);
+    network.spawn_validators([0, 1, 2, 4].into_iter());
+    wait_until("the share is erased", || network.count_sharings(3) == 0);
+}
+
+#[test]
 fn approver_with_evidence_of_a_removal_refuses_the_earlier_members() {
     let mut network = TestNetwork::start(&[]);
     network.stop_founders(Signal::TERM);
