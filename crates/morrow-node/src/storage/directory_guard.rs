@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use morrow_service::dependencies::Unavailable;
 use morrow_storage::{DirectoryIds, Disk, FileDisk, StorageError, StrictDisk, VoteLog, VoteSerial};
 use morrow_types::{GenerationEnd, LogRecord, MemberId, Network};
 use rustix::fs::{Access, access, statfs};
@@ -60,7 +61,7 @@ fn check_id_directory(config: &Config) -> Result<PathBuf> {
             !is_in_memory(&path)? || data_paths.find_map(|it| is_in_memory(it).ok()) != Some(false),
             "it is in memory, and the data is not"
         );
-        if let (Some(_), Ok(data)) = (&config.id_directory, config.data_directory.canonicalize()) {
+        if let Ok(data) = config.data_directory.canonicalize() {
             let is_outside = !path.canonicalize()?.starts_with(data);
             ensure!(is_outside, "it is inside data_directory");
         }
@@ -149,15 +150,18 @@ impl DirectoryGuard {
                 "the data directory is copied or outdated, because the id directory records another id or a later vote; recovering as after lost state"
             );
         } else if guard.is_log_unconfirmed() {
+            // The nonce of a prepared member vouches for its log, and voiding it can undo the recovery.
+            let records = VoteLog::read_records(guard.0.disk.clone(), network)?;
+            if GenerationEnd::find_latest(&records).is_some_and(|it| it.nonce.is_some()) {
+                return Err(Unavailable::wrap_error(anyhow!(
+                    "this member is prepared for a generation, but {} has no record of its votes; mount that id directory. If its files are lost, start the validator once with --recover, and prepare again",
+                    guard.0.id_directory.display()
+                )));
+            }
             tracing::warn!(
                 id_directory = %guard.0.id_directory.display(),
                 "the id directory has no record of the earlier votes, so the data directory may be outdated; recovering as after lost state. If it is unmounted, mount it and restart. If every start empties it, {REMEDY}"
             );
-            // The nonce of a prepared member would outlive the floor.
-            let records = VoteLog::read_records(guard.0.disk.clone(), network)?;
-            if GenerationEnd::find_latest(&records).is_some() {
-                guard.void_unconfirmed_log()?;
-            }
         }
         Ok(guard)
     }

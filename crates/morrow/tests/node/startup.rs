@@ -436,3 +436,14 @@ fn read_errors_at_a_start_void_no_vote_log_without_recover() {
     spawn(&mut network, 0, "/votes.log", &["--recover"]);
     network.wait_until_ready(0);
 }
+
+#[test]
+fn key_directory_inside_the_data_directory_is_no_id_directory() {
+    let network = TestNetwork::initialize(&[]);
+    network.run_script("cd validator-0; mv validator.key data");
+    network.edit_config(0, |it| it.key_file = "data/validator.key".into());
+    let check = "validator --config validator-0/config.toml --check";
+    assert_failure(&network.run_client(check), 1, "it is inside data_directory");
+    network.run_script("mkdir validator-0/id-directory");
+    network.read_output(check);
+}

@@ -545,3 +545,25 @@ fn step_fails_on_a_read_error_and_keeps_the_vote_log() {
     }
     network.run_steps("prepare", 0..1);
 }
+
+#[test]
+fn prepared_member_waits_for_its_id_directory() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir validator-0/id-directory");
+    network.start_validators(0..4);
+    network.stop_founders(Signal::TERM);
+    network.run_steps("prepare", 0..1);
+    let votes = network.read_file("validator-0/data/votes.log");
+    network.run_script("cd validator-0; mv id-directory volume; mkdir id-directory");
+    network.assert_step_failure("prepare", 0, "mount that id directory");
+    network.spawn_validators(0..1);
+    network.wait_for_log(0, "mount that id directory");
+    network.run_script("test ! -e validator-0/data/votes.lost");
+    assert!(network.read_file("validator-0/data/votes.log") == votes);
+    network.stop_validator(0, Signal::KILL);
+
+    let mut command = network.create_validator_command(0);
+    command.arg("--recover");
+    network.spawn(0, command);
+    network.wait_for_log(0, "validator started");
+}
