@@ -16,7 +16,7 @@ Each named entry is looked up by its exact reference. The extended simulation th
 
 ## Limit
 
-An entry that is known only from the log has no reference, and is still compared by its tag. The state file that sent it lists it by name.
+An entry that is known only from the log has no reference, and is [compared by its transfer](lost-list-misjudges-other-copy.md). The state file that sent it lists it by name.
 
 ## Test
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use morrow_types::{Height, Receipt, encode};
+use morrow_types::{Height, Receipt, Transfer, encode};
 
 use super::errors::check_sender;
 use super::summary::Summary;
@@ -15,6 +15,8 @@ use crate::id::Tag;
 pub struct LostRow {
     pub tag: Tag,
     pub payment: LostPayment,
+    /// See [`Entry::transfer`]. Release 0.5.0 has not kept it.
+    pub transfer: Option<Transfer>,
 }
 
 #[derive(Default)]

@@ -1,16 +1,16 @@
 //! Withdraws the payments that a generation has lost, and lists those that are not paid again.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
-use morrow_types::{Height, TransferId};
+use morrow_types::{Height, Transfer, TransferId};
 use serde::Serialize;
 
 use super::window::MAX_CREATION_LEAD_MS;
 use super::{Engine, Entry, LostRow, RowBounds};
 use crate::decision::find_recorded_state;
 use crate::id::{Tag, get_tag};
-use crate::{MIN_REFERENCE_WINDOW, Reference, ReferenceState, Settlement, Timestamp};
+use crate::{MIN_REFERENCE_WINDOW, Payment, Reference, ReferenceState, Settlement, Timestamp};
 
 /// The most lost payments that the log names one by one.
 const MAX_LOGGED_PAYMENTS: usize = 20;
@@ -30,7 +30,8 @@ pub struct LostPayment {
     pub height: Option<Height>,
     /// The sequence number in the withdrawn receipt.
     pub sequence: Option<u64>,
-    /// Set if the log may have a payment of the reference that is forgotten, or in skipped blocks.
+    /// Set if the log may have a payment of the reference that is forgotten, in skipped blocks, or not
+    /// attributable without the reference.
     #[serde(skip)]
     pub may_be_repaid: bool,
 }
@@ -57,6 +58,8 @@ impl LostRow {
         Self {
             tag: entry.tag,
             payment,
+            transfer: (entry.transfer.clone())
+                .filter(|_| reference.is_none() && entry.settlement.is_some()),
         }
     }
 }
@@ -162,6 +165,9 @@ impl Engine {
         // The last row of a use counts. An attempt that is kept after a loss says less than that.
         rows.sort_by_key(|it| (it.payment.id.get_created_ms(), it.payment.height.is_some()));
         let (mut named, mut unnamed) = (BTreeMap::new(), BTreeMap::new());
+        let transfers = HashMap::<_, _>::from_iter(
+            (rows.iter_mut()).filter_map(|it| Some((it.payment.id, it.transfer.take()?))),
+        );
         let own_losses = rows.into_iter().map(|it| (Some(it.tag), it.payment));
         let mut payments = Vec::new();
         for (tag, payment) in (earlier_losses.into_iter().map(|it| (None, it))).chain(own_losses) {
@@ -169,7 +175,12 @@ impl Engine {
                 (Some(reference), _) => named.entry(reference.0).or_default(),
                 (None, Some(tag)) => unnamed.entry(tag).or_default(),
                 (None, None) => {
-                    payments.push(payment);
+                    // A predecessor's tag says nothing about this key's payments.
+                    let may_be_repaid = payment.may_be_repaid || self.get_paid_count() > 0;
+                    payments.push(LostPayment {
+                        may_be_repaid,
+                        ..payment
+                    });
                     continue;
                 }
             };
@@ -209,6 +220,14 @@ impl Engine {
         }
         for (tag, mut uses) in unnamed {
             if let Some(current) = self.find_payment(&tag)? {
+                // Another spelling has taken the tag, and the lost one can be paid under its own.
+                let is_other_spelling = |lost: &mut LostPayment| {
+                    (transfers.get(&lost.id)).is_some_and(|it| self.is_other_spelling(it, &current))
+                };
+                for mut lost in uses.extract_if(.., is_other_spelling) {
+                    lost.may_be_repaid |= self.is_repayment(current.id, &lost);
+                    payments.push(lost);
+                }
                 self.remove_repaid_uses(&mut uses, &current);
             }
             payments.extend(uses);
@@ -219,6 +238,18 @@ impl Engine {
         }
         payments.sort_by_key(|it| (it.sequence.is_none(), it.sequence));
         Ok(payments)
+    }
+
+    /// Returns whether `payment`, which has the tag of the `lost` transfer, may be for another spelling.
+    /// Without a reference, only other contents show that.
+    fn is_other_spelling(&self, lost: &Transfer, payment: &Entry) -> bool {
+        let (account, lost) = (&self.account, lost.to_ref());
+        let is_signed_for = |reference| account.is_signed_for(lost, account.network.id, reference);
+        account.has_spellings()
+            && match payment.reference.as_ref().filter(|_| !is_signed_for(None)) {
+                Some(reference) => !is_signed_for(Some(reference)),
+                None => Payment::from(lost).compute_digest(&payment.id) != payment.digest,
+            }
     }
 
     /// Returns false if the payment with `id` is an earlier use of the reference of `lost`.

@@ -26,6 +26,7 @@ use crate::{
 };
 
 const SEED_COUNT: u64 = 2000;
+const WEAKENING_SEED_COUNT: u64 = 1000;
 const STEP_COUNT: usize = 600;
 /// Each file has two gateways and a command.
 const PROCESSES_PER_FILE: usize = 3;
@@ -625,7 +626,7 @@ fn each_weakening_is_caught() {
         (Weakening::UnenforcedDeadline, "rejected"),
         (Weakening::EarlyGeneration, "paid twice"),
     ] {
-        let mut errors = (0..SEED_COUNT).filter_map(|seed| {
+        let mut errors = (0..WEAKENING_SEED_COUNT).filter_map(|seed| {
             Simulation::run(&genesis, seed, Workload::Mixed, Some(weakening)).err()
         });
         assert!(

@@ -749,3 +749,69 @@ fn generation_does_not_revive_the_unrecorded_attempts_of_kept_blocks() {
         assert_eq!(scenario.run_job(|it| it.may_lack_attempts()), expected);
     }
 }
+
+/// Returns a state file that knows the withdrawn payment of `order` only from the log.
+fn withdraw_payment_of_other_copy(order: &Order) -> Scenario {
+    let mut scenario = Scenario::new(None);
+    let copy = scenario.version.clone();
+    scenario.pay_order(order);
+    scenario.version = copy;
+    scenario.run_job(|_| ());
+    scenario.validators.start_generation(1, 10 * MINUTE_MS);
+    scenario
+}
+
+#[test]
+fn loss_without_a_reference_stays_listed_when_another_spelling_takes_its_tag() {
+    for (reference, amount, is_named, expected) in [
+        ("INV-1", 1, true, &[][..]),
+        ("INV-1", 1, false, &[]),
+        ("inv-1", 1, true, &[true]),
+        ("inv-1", 2, false, &[true]),
+        ("inv-2", 1, true, &[false]),
+    ] {
+        let mut scenario = withdraw_payment_of_other_copy(&create_order("INV-1"));
+        let (copy, mut order) = (scenario.version.clone(), create_order(reference));
+        order.payment.amount = amount;
+        scenario.pay_order(&order);
+        if !is_named {
+            scenario.version = copy;
+        }
+        let losses = scenario.run_job(|it| it.list_lost_payments(Vec::new()).unwrap());
+        let actual = Vec::from_iter(losses.iter().map(|it| it.may_be_repaid));
+        assert_eq!(
+            actual, expected,
+            "reference={reference} is_named={is_named}"
+        );
+    }
+}
+
+#[test]
+fn loss_without_a_reference_may_be_repaid_once_the_successor_has_paid() {
+    let order = create_order("INV-1");
+    let mut predecessor = withdraw_payment_of_other_copy(&order);
+    let losses = predecessor.run_job(|it| it.list_lost_payments(Vec::new()).unwrap());
+    let mut successor = Scenario::new(None);
+    let may_be_repaid =
+        |it: &mut Engine| it.list_lost_payments(losses.clone()).unwrap()[0].may_be_repaid;
+    assert!(!successor.run_job(may_be_repaid));
+    successor.pay_order(&order);
+    assert!(successor.run_job(may_be_repaid));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_backup_repays_no_withdrawn_id_from_a_block_time_that_was_ahead() {
+    let (mut scenario, order) = (Scenario::new(None), create_order("a"));
+    let (correct_ms, backup) = (scenario.validators.clock_ms, scenario.version.clone());
+    scenario.advance_time(60 * MINUTE_MS);
+    scenario.pay_order(&order);
+    (scenario.version, scenario.validators.clock_ms) = (backup, correct_ms);
+    scenario.validators.start_generation(2, 10 * MINUTE_MS);
+    scenario.send_order(&order);
+    (0..60).for_each(|_| scenario.advance_time(MINUTE_MS));
+    assert!(
+        scenario.count_transfers() == 1,
+        "known issue: validators have ordered both ids"
+    );
+}

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use morrow_crypto::PublicKey;
-use morrow_types::{Height, Receipt, TransferId};
+use morrow_types::{Height, Receipt, Transfer, TransferId};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::page::{add_checksum, strip_checksum};
@@ -121,12 +121,22 @@ pub fn withdraw_receipts(connection: &Connection, commit: &Commit) -> Result<()>
         connection.prepare("DELETE FROM receipts WHERE network = ? AND sequence = ?")?;
     let mut attempt_insert =
         connection.prepare("INSERT INTO lost_attempts VALUES (?, ?, ?, ?, ?)")?;
-    for LostRow { tag, payment } in &commit.additions.lost_rows {
+    let mut transfer_insert =
+        connection.prepare("INSERT OR REPLACE INTO lost_transfers VALUES (?, ?, ?, ?)")?;
+    for LostRow {
+        tag,
+        payment,
+        transfer,
+    } in &commit.additions.lost_rows
+    {
         let (reference, id, account) =
             (&payment.reference, payment.id.as_bytes(), &payment.account);
         if let Some((Height(height), sequence)) = payment.height.zip(payment.sequence) {
             insert.execute((number, tag, reference, id, height, sequence, account))?;
             removal.execute((number, sequence))?;
+            if let Some(transfer) = transfer {
+                transfer_insert.execute((number, id, sequence, transfer.to_ref().as_bytes()))?;
+            }
         } else {
             attempt_insert.execute((number, tag, reference, id, account))?;
         }
@@ -140,14 +150,17 @@ pub fn list_lost_rows(
     tag: Option<&Tag>,
 ) -> Result<Vec<LostRow>> {
     let mut query = connection.prepare_cached(
-        "SELECT tag, reference, id, height, sequence, account FROM lost_payments
+        "SELECT tag, reference, id, height, sequence, account, transfer
+         FROM lost_payments LEFT JOIN lost_transfers USING (network, id, sequence)
          WHERE network = ?1 AND tag BETWEEN ?2 AND ?3
-         UNION ALL SELECT tag, reference, id, NULL, NULL, account FROM lost_attempts
+         UNION ALL SELECT tag, reference, id, NULL, NULL, account, NULL FROM lost_attempts
          WHERE network = ?1 AND tag BETWEEN ?2 AND ?3",
     )?;
     let [first_tag, last_tag] = tag.map_or([[0; _], [u8::MAX; _]], |it| [*it; 2]);
     let rows = query.query_and_then((network_number, first_tag, last_tag), |row| {
-        let (tag, reference, id, height, sequence, account) = row.try_into()?;
+        let (tag, reference, id, height, sequence, account, transfer) = row.try_into()?;
+        let transfer =
+            Option::map(transfer, |it: Vec<u8>| Transfer::decode(it.into())).transpose()?;
         let payment = LostPayment {
             account,
             reference,
@@ -156,7 +169,11 @@ pub fn list_lost_rows(
             sequence,
             may_be_repaid: false,
         };
-        Ok(LostRow { tag, payment })
+        Ok(LostRow {
+            tag,
+            payment,
+            transfer,
+        })
     })?;
     rows.collect()
 }

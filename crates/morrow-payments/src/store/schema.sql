@@ -47,6 +47,15 @@ CREATE TABLE IF NOT EXISTS lost_payments (
 ) STRICT;
 CREATE INDEX IF NOT EXISTS lost_payment_tags ON lost_payments (network, tag);
 
+-- The transfer of each lost payment without a reference, whose signature tells its spelling.
+CREATE TABLE IF NOT EXISTS lost_transfers (
+    network INTEGER NOT NULL,
+    id BLOB NOT NULL,
+    sequence INTEGER NOT NULL,
+    transfer BLOB NOT NULL,
+    PRIMARY KEY (network, id, sequence)
+) STRICT;
+
 -- The attempts that had no stored result when a generation withdrew blocks.
 CREATE TABLE IF NOT EXISTS lost_attempts (
     network INTEGER NOT NULL,

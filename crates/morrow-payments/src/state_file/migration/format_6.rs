@@ -1,4 +1,4 @@
-//! Converts format 6, of release 0.5.0, in place. Only the summary changes, and one table and two indexes are new.
+//! Converts format 6, of release 0.5.0, in place. Only the summary changes, and two tables and two indexes are new.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
