@@ -29,11 +29,11 @@ The ceremony writes `require_retention`, so an earlier configuration only warns,
 `dkg rehearse` then had to write `retention_hours`, which broke every script that adds that key.
 The tests are `new_installation_must_choose_a_retention_and_an_existing_one_still_starts` and `retention::flood_of_one_lane_fills_no_disk_with_a_retention_period`.
 
-## Slowing the flood
+## Slowing the flood: built, and reverted
 
 The stop cannot be prevented, but its time need not be the attacker's choice. With 1 TB free, the default budget left 6 to 13 hours, and a cap on a lane needs a quorum of banks.
 
-**Fix.** `SpacePacer` lets half of the usable space fill at any rate. It releases the other half with a half-life of one day, and the released space sets the rate of all lanes at that validator.
+**Attempt.** Commit 415a4db3 has it. `SpacePacer` lets half of the usable space fill at any rate. It releases the other half with a half-life of one day, and the released space sets the rate of all lanes at that validator.
 The limit is a feedback on the measured space, so it needs no model of pruning or of the bytes that a cost stands for. Lanes share the lower rate by weight, as they share a grant.
 No message carries it. A limited validator reports late, so a lane slows down exactly when its batches cannot become available without such validators.
 
@@ -48,14 +48,10 @@ Four real validators had 40 MB volumes and a data budget of 1 MB/s. One ran `sat
 
 | | Payments | Free space |
 |---|---|---|
-| Before | Stopped after 75 s | 1.3 MB |
-| After | All 1,600 of 174 s were acknowledged, with a p99 of 1.1 to 1.4 s | 17.9 MB, falling by 16 KB/s, which is the least rate |
+| Without it | Stopped after 75 s | 1.3 MB |
+| With it | All 1,600 of 174 s were acknowledged, with a p99 of 1.1 to 1.4 s | 17.9 MB, falling by 16 KB/s, which is the least rate |
 
-By calculation, 150 validators with 1 TB free now have about two days.
+By calculation, 150 validators with 1 TB free would have had about two days.
 
-**Cost.** While the limit applies, a busy honest bank gets only its weight's share of the lower rate. Steady honest growth meets the limit about 8 hours before the disk would be full.
-Another program that takes half of the free space triggers it too, which slows that validator's own lane.
-
-**Still open.** The least rate is positive, so the expected failure `known_issue_flood_of_one_lane_fills_no_disk_without_retention` stays. Validators that are too few to delay a batch still store what the others order.
-
-**Tests.** Those in `space_pacer.rs`, and `storage_rate_of_the_receivers_slows_a_flooding_lane_and_no_payment` and `storage_rate_of_one_receiver_slows_no_lane` in `morrow-core`.
+**Why it was reverted.** It [throttled honest traffic beside half-empty disks](one-paced-disk-throttles-network.md), and let hostile members slow the whole network. That is worse than the bug.
+The expected failure `known_issue_flood_of_one_lane_fills_no_disk_without_retention` stays.

@@ -41,7 +41,6 @@ mod retention;
 mod salvage;
 mod scrub;
 mod sender_index;
-mod space_pacer;
 mod store;
 mod strict_disk;
 mod timestamps;
@@ -78,7 +77,6 @@ pub use scrub::ScrubCursor;
 pub use sender_index::{
     FetchedRun, Listing, ListingQuery, SenderIndexCopy, SenderIndexer, SenderScrubCursor,
 };
-pub use space_pacer::SpacePacer;
 pub use strict_disk::StrictDisk;
 pub use vote_log::VoteLog;
 pub use vote_serial::VoteSerial;

@@ -54,8 +54,6 @@ impl Allowance {
 
 pub(crate) struct FlowController {
     network_credit: NetworkCredit,
-    /// The limit on the rate of all lanes together that this validator's disk sets.
-    storage_rate: usize,
     min_headroom: usize,
     initial_headroom: usize,
     /// What receivers allow.
@@ -81,7 +79,6 @@ impl FlowController {
         let budget_cost = get_period_cost(data_budget, get_flow_delay(io, WINDOW_PERIOD));
         Self {
             network_credit: NetworkCredit::new(io, data_budget),
-            storage_rate: usize::MAX,
             min_headroom,
             max_headroom: limits.base_window_bytes,
             delivery_cost: 0,
@@ -107,13 +104,6 @@ impl FlowController {
     /// Takes the cost per second that a validator with a backlog can sequence.
     pub fn receive_credit(&mut self, io: &Context, from: ValidatorIndex, rate: u32) {
         self.network_credit.record_grant(io, from, rate);
-    }
-
-    /// See [`crate::Input::StorageRate`]. No peer learns of the limit. It delays this validator's
-    /// reports, so it slows a peer's lane only if a batch cannot become available without them.
-    pub fn set_storage_rate(&mut self, rate: Option<u64>) {
-        let min_rate = self.network_credit.get_min_rate();
-        self.storage_rate = rate.map_or(usize::MAX, |it| (it as usize).max(min_rate));
     }
 
     /// Returns whether most honest validators have recently received an own batch late. That shows a
@@ -166,7 +156,7 @@ impl FlowController {
             scale_cost(self.delivery_cost, spare_time, latest_delay).max(min_headroom)
         };
         Allowance {
-            network_rate: (self.network_credit.update_rate(io, signals)).min(self.storage_rate),
+            network_rate: self.network_credit.update_rate(io, signals),
             window_period,
             headroom: headroom.min(self.max_headroom),
             congested_delay: (is_congested || has_late_reports)

@@ -74,10 +74,6 @@ impl NetworkCredit {
         }
     }
 
-    pub fn get_min_rate(&self) -> usize {
-        self.min_rate
-    }
-
     pub fn record_grant(&mut self, io: &Context, from: ValidatorIndex, rate: u32) {
         let grant = Grant {
             rate: rate as usize,

@@ -1,10 +1,9 @@
 //! A validator whose disk is stalled is cut off until its writes are synced.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_core::{Input, MAX_SYNC_WAIT, Machine, Refusal};
-use morrow_types::{MAX_MEMO_BYTES, Parameters};
+use morrow_types::Parameters;
 
 use crate::cluster::{Answer, Cluster};
 
@@ -168,42 +167,4 @@ fn sync_within_the_delay_bound_is_no_stall() {
         status.finalized_height
     );
     assert_eq!(status.finalized_view.0, status.finalized_height.0);
-}
-
-/// Floods the lane of validator 0, which has no limit, and pays through validator 1. Returns the bytes
-/// per second that the log then grows by.
-fn measure_flood_rate(limited_indexes: std::ops::Range<usize>) -> usize {
-    let mut cluster = Cluster::new(4, Parameters::default());
-    (Arc::make_mut(&mut cluster.genesis).change).set_data_budget(4_000_000);
-    (0..4).for_each(|index| cluster.start(index));
-    cluster.run_for(2_000);
-    limited_indexes.for_each(|index| cluster.handle(index, Input::StorageRate(Some(0))));
-    let flood = |cluster: &mut Cluster| {
-        for _ in 0..100 {
-            for _ in 0..25 {
-                let transfer = cluster.create_large_transfer();
-                cluster.submit(0, &transfer);
-            }
-            cluster.run_for(100);
-        }
-        cluster.read_log(1).len()
-    };
-    let (first_count, last_count) = (flood(&mut cluster), flood(&mut cluster));
-    let (transfer, submitted_at) = (cluster.create_transfer(), cluster.get_now().monotonic);
-    let ticket = cluster.submit(1, &transfer);
-    cluster.wait_for_receipt(ticket);
-    assert!(cluster.get_now().monotonic - submitted_at < Duration::from_secs(3));
-    (last_count - first_count) * MAX_MEMO_BYTES / 10
-}
-
-#[test]
-fn storage_rate_of_the_receivers_slows_a_flooding_lane_and_no_payment() {
-    let rate = measure_flood_rate(1..4);
-    assert!((10_000..150_000).contains(&rate), "rate={rate}");
-}
-
-#[test]
-fn storage_rate_of_one_receiver_slows_no_lane() {
-    let rate = measure_flood_rate(3..4);
-    assert!(rate > 900_000, "rate={rate}");
 }

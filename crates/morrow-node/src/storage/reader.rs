@@ -11,7 +11,7 @@ use morrow_archive::Archive;
 use morrow_core::Input;
 use morrow_storage::{
     BlockReader, LOST_BLOCK_TIMEOUT, LostBlockTimer, ScrubCursor, SenderIndexer, SenderScrubCursor,
-    SpaceLevel, SpacePacer, StorageError,
+    SpaceLevel, StorageError,
 };
 use morrow_types::Height;
 
@@ -186,8 +186,6 @@ impl Reader {
             .inc_by(self.blocks.was_damaged_at_start().into());
         let (mut warned_at, mut is_full) = (None::<Instant>, false);
         let mut is_reserve_settled = false;
-        let (mut pacer, started_at) = (SpacePacer::default(), Instant::now());
-        let mut limit_warned_at = None::<Instant>;
         loop {
             self.monitor
                 .track_read(|| check_directory(data_directory))?;
@@ -222,8 +220,7 @@ impl Reader {
                 is_reserve_settled = result.inspect_err(log_error).unwrap_or(true);
             }
             let was_full = is_full;
-            let min_free_bytes = stop_bytes + MAX_RESERVE_BYTES.min(space.total_bytes / 50);
-            is_full = space.free_bytes < min_free_bytes;
+            is_full = space.free_bytes < stop_bytes + MAX_RESERVE_BYTES.min(space.total_bytes / 50);
             if is_full && !was_full {
                 tracing::warn!(
                     free_mib,
@@ -231,18 +228,6 @@ impl Reader {
                 );
             }
             self.inputs.send(Input::DiskSpace { is_full });
-            let usable_bytes = space.free_bytes.saturating_sub(min_free_bytes);
-            let rate_limit = pacer.update_rate_limit(usable_bytes, started_at.elapsed());
-            if rate_limit.is_some()
-                && limit_warned_at.is_none_or(|time| time.elapsed() >= SPACE_WARNING_INTERVAL)
-            {
-                tracing::warn!(
-                    free_mib,
-                    "the disk has lost half of its free space quickly, so a validator limits the rate of new transfers; add space, or cap the lanes that flood"
-                );
-                limit_warned_at = Some(Instant::now());
-            }
-            self.inputs.send(Input::StorageRate(rate_limit));
             std::thread::sleep(MAINTENANCE_INTERVAL);
         }
     }
