@@ -234,3 +234,9 @@ fn checks_of_shares_and_lanes_fail_after_a_handover() {
     ];
     assert_checks_fail(&checks, 1, replace_member);
 }
+
+#[test]
+fn run_does_not_end_while_a_finalize_vote_waits_for_its_sync() {
+    let report = morrow_sim::run(&generate("frame-leaders", 310_037_606, 16, 30)).unwrap();
+    assert_eq!(report.violations, []);
+}
