@@ -89,3 +89,7 @@ The third is that of `known_issue_failover_adds_no_stall_for_a_bank_that_exceeds
 
 None was kept. A copy from the start gains as much as a weight while lanes are idle, and loses as much when they are nearly full. An attacker can also avoid it by delivering first.
 Its receipt proves neither holder, so the client learns later whom to trust. The rule with Δ gains up to 5%, but failed `irregular_heartbeats_under_overload_cause_few_resends`.
+
+After [the backlog of a long stall](bugs/stall-backlog-collects-at-censors.md) was fixed, its rules were tried on the third scenario. The excess of its eight seeds was 1.1 to 1.8 s, against the test's 1.5 s.
+Applying them after one attempt timeout without a block, alone or together, changed no seed. Neither did a limit of one transfer at an unproven validator in a stall. Probably these stalls end before that timeout.
+A copy of every spread transfer to the own validator gave 0.9 to 2.1 s, and made five seeds slower. None was kept.

@@ -6,8 +6,13 @@ A model that tested the proxies suspected it, and HAProxy 2.6 confirmed it. Only
 
 **Cause.** An abstract socket has no owner and no permissions.
 
-**Fix.** The socket is `/run/morrow-haproxy.sock`, with mode 600, in a directory that only root can write. A loopback port would have the same fault.
+**Fix.** The socket is `/run/morrow-haproxy-ADDRESS.sock`, with mode 600, in a directory that only root can write. A loopback port would have the same fault.
 
-**Cost.** HAProxy must start as root, as its `user` line already requires. Two instances on one machine need different paths.
+**A wrong first fix.** It had a fixed path. A model that tested it started a second HAProxy on the machine, which replaced that file without an error, and got the first one's requests: another key paid a reference again.
+One variable now gives both the hub's address and the path, so an edit cannot change only one of them.
 
-**Test.** `test_no_other_local_user_can_bind_an_inner_socket`.
+Without `-W`, a reload by `-sf` that fails at another `bind` also loses the socket until the next reload, as it did with the abstract one. With `-W`, such a reload left the proxy working.
+
+**Cost.** HAProxy must start as root, as its `user` line already requires.
+
+**Tests.** `test_no_other_local_user_can_bind_an_inner_socket` and `test_second_haproxy_gets_no_request_of_the_first`.

@@ -163,6 +163,23 @@ def test_no_other_local_user_can_bind_an_inner_socket(proxy: Proxy) -> None:
         assert path.stat().st_mode & 0o077 == 0
 
 
+def test_second_haproxy_gets_no_request_of_the_first(gateways: GatewayPair) -> None:
+    """HAProxy replaces an existing socket file without an error."""
+    with start_proxy("haproxy", gateways) as first:
+        second = Proxy(gateways)
+        second.write_config("haproxy.cfg")
+        path = second.directory / "haproxy.cfg"
+        # Without a gateway, it answers every request with 503.
+        path.write_text(re.sub(r"server (first|second) .*", "", path.read_text()))
+        with subprocess.Popen(["haproxy", "-db", "-f", path], cwd=second.directory) as process:
+            try:
+                wait_until("the second proxy listens", second.is_listening)
+                assert send_request(second, "/healthz").status_code == 503
+                wait_until("the first proxy works", lambda: send_request(first, "/healthz").ok)
+            finally:
+                process.terminate()
+
+
 def test_gateway_that_is_not_ready_gets_no_payment(proxy: Proxy) -> None:
     with replace_first_gateway(proxy, ready_status=503) as request_paths:
 
