@@ -168,6 +168,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Clock, connection, sync and rolling-wipe faults in the harness](harness-environment-faults.md)
 - [Tests for the faults that have broken BFT systems](known-faults.md)
 - [Checks of earlier releases](release-checks.md)
+- [Checks of release 0.5.1](checks-of-0-5-1.md)
 - [The second independent check](second-independent-check.md)
 - [Three test profiles](test-profiles.md)
 - [Leads from the fixes of 0.4.0](untested-leads.md)

@@ -57,3 +57,9 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Keys | A joiner logged an error of its backup once. [Real, and fixed](bugs/joiner-logs-backup-error.md). |
 | Simulator | Its guard committee has size 8 by default, and that of a new network 62. |
 | Links | An address that leads to the dialer itself gets no backoff. |
+| Keys | Restoring an older key backup may let `backup_command` overwrite the latest one. A missing `id-directory` link falls back to the older records of the key directory. |
+| Recovery | `recover rehearse` also runs if a directory holds a quorum of production keys. |
+| Votes | The vote serial covers neither `CandidateHeld` nor stored votes. |
+| Links | Resends in a long guarded view may approach a peer's control limit at 150 validators. A hostile handover costs one pairing for each real link, once a second. |
+| Relays | Address probes can evict live tunnels from a full relay, and control tunnels may leave no slot for bulk ones. With 150 processes and 50 relays on six saturated cores, up to 22 lanes had no receipt for 75 s. Seen once. |
+| Payments | The file rule ignores a pending competing spelling. A false `first_height` may make the fetch of earlier receipts retry for ever. Late payments that 0.5.0 has read stop no successor. |

@@ -140,6 +140,13 @@ fn abandoned_share_is_erased_without_its_wrapping_key_or_its_configuration() {
 }
 
 #[test]
+fn unit_can_write_to_the_id_directory_beside_its_configuration() {
+    let unit = include_str!("../../../../../deploy/morrow.service");
+    assert!(unit.contains(" --config /etc/morrow/config.toml "));
+    assert!(unit.contains("\nReadWritePaths=-/etc/morrow/id-directory\n"));
+}
+
+#[test]
 fn documented_backup_restores_a_member_after_a_change() {
     const KEY_DIRECTORY: &str = "/var/lib/morrow/keys";
     let page = include_str!("../../../../../docs/operate/operations.md");

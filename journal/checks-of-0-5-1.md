@@ -1,0 +1,15 @@
+# Checks of release 0.5.1
+
+Models ran these on one machine with 32 cores, mostly at a load average above 100. Each is one run. [Attacks on 49 processes](attacks-on-49-processes.md) has further ones.
+
+| Check | Commit | Result |
+|---|---|---|
+| `morrow sim sweep` on the 50,000 seeds from 310,000,000. A fifth were `chaos`, and half had a guard committee of 62. | c6ed54bf | One [false alarm](bugs/simulation-ends-before-finalize-vote.md) |
+| Each of the 17 fuzz targets for 120 s, without a sanitizer | 26bce323 | No failure |
+| `scripts/check-upgrade` from 0.1.0 to 0.4.1 | c6ed54bf | Passed |
+| The same from 0.5.0 | 26bce323 | Passed, once the script gave that release `--created` |
+| `scripts/check-live-upgrade` from 0.4.1 and from 0.5.0, at 2,000 transfers a second after 30 s | c6ed54bf | Passed |
+| 162 scripts of the bugs of 0.2.0 and 0.3.0, unchanged | c6ed54bf | 105 passed. 55 need changes or fail on 0.5.0 too, and were not adapted. One more has an outdated step, and one showed [a regression](bugs/idle-follower-key-check-expires.md). |
+| `benchmark/fault_run` with 49 processes, Δ = 1 s, 2 s blocks and 200 transfers a second. A kill of all validators stood in for the power cut. | 8265523a | All 73,000 transfers were acknowledged, with a p99 of 19 s. **One check failed:** [the runner published no record](bugs/fault-run-publishes-no-record.md). |
+| The same with 7 processes and the repaired runner | 8265523a | Passed |
+| 41 recorded histories with an independent checker: power losses, hostile members in recoveries, changes, clocks, read errors, mixed releases, TLS, keys in a token, the reference window and lying nodes | c6ed54bf | No violation. Further runs failed on errors of the checker or on slow syncs of the shared disk. |
