@@ -35,6 +35,8 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | The frames after a damaged one are not restored. | [Fixed](bugs/damaged-frame-hides-later-blocks.md) |
 | The erasure skips recent temporary copies. | [Fixed](bugs/recent-temporary-secret-survives.md) |
 | `HTTP_PROXY` gets the requests for a loopback store. | [Fixed](bugs/proxy-gets-loopback-uploads.md) |
+| `archive upload` leaves out a handover that another of its files has. | It now reads the handovers of all files first. See `upload_takes_a_missing_handover_from_another_file`. |
+| A repeated `finish` does not sync the share of a killed run. | It now does. See `repeated_finish_syncs_the_share_of_a_killed_run`. |
 
 ## Corrected texts, without a test
 
@@ -55,7 +57,14 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | An approval is lost in a power cut, with its unsynced proposal. | `strace` of a validator that had only fetched the proposal showed its sync, that of the approval, the rename and the directory's sync, during `approve`. No power was cut. |
 | `member-records/` fills a small key volume. | By reading: a record has at most 32 KiB, so 150 members take under 5 MB. The manual now says so. |
 | SIGTERM exits with 1 while votes are withheld. | By reading: the vote log's thread cannot finish, so the stop times out as with a stalled disk. No vote has left. |
-| A start does not notice a truncated older segment. | By reading: every read is checksummed, so no answer is wrong. The same truncation just after a start goes unnoticed for longer. |
+| A start does not notice a truncated older segment. | By reading: every read is checksummed, so no answer is wrong. The same truncation just after a start goes unnoticed for longer. `start_reads_only_recent_segments_but_finds_a_missing_old_one` shows that the first background check finds it. |
+| A checker once saw a false `/safez` as a recovering validator became whole. | Not reproduced. Four loaded validators were wiped 24 times, and the wiped one was frozen at a peer's first 200. Its disk always had every block from before the wipe. Its `morrow_whole` was 0 in 7 samples just before that answer, and in 1 just after it, so a checker that compares two endpoints can report this. The original record is lost. |
+| A write to a directory that has timed out can later replace a newer catalog. | By reading, that is a rollback of one record, which gives no wrong answer and is repaired. See `rollback_of_the_whole_store_is_repaired`. |
+| Reruns of `save_group_keys` and of an erasure skip the directory's sync. | By reading, a power cut then only repeats that work: peers prove the keys again, and the next start erases the secret again. |
+| A directory of an earlier release has no reserve for a start on a full volume. | Intended: it deletes no unindexed block, and prunes once 1% is freed. See `unindexed_directory_without_a_reserve_is_pruned_once_one_percent_is_freed`. |
+| Objects in a directory have mode 0644. | By reading, the unit's `UMask` and the manual's mode 700 for the directory keep them private. Nothing checks that mode. |
+| Banks with the same `file` path count as one copy. | Intended, because that path may be one shared volume. It can only make `/safez` fail. |
 
 ## Not tried
 
+- A real bucket, hostile peers in a repair or in the transfer of the sender index, and a `file` archive that a move leaves behind.

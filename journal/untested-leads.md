@@ -11,7 +11,7 @@ Models noted these while they wrote or tested the fixes. Each comes from reading
 
 This was seen once, and has no test:
 
-- A checker reported a false `/safez` at the instant at which a recovering validator became whole. Its sampling may explain that.
+- A checker reported a false `/safez` at the instant at which a recovering validator became whole. It was [not reproduced](leads-of-stores.md).
 
 These were refuted:
 

@@ -15,7 +15,7 @@ use morrow_types::{Configuration, MemberId, read_text_file};
 use crate::cards::list_card_files;
 use crate::{
     GENESIS_SHARE_LABEL, KeyDirectory, StoredIdentity, ValidatorKeys, create_public_file,
-    list_directory, process_all,
+    list_directory, process_all, sync_path,
 };
 
 const EPOCHS_DIRECTORY_NAME: &str = "epochs";
@@ -315,6 +315,8 @@ pub fn save_epoch_keys(
             &get_share_label(configuration),
         )?;
     }
+    // A killed run may have left the file or its directories unsynced.
+    sync_path(&key_path)?;
     Ok(directory)
 }
 

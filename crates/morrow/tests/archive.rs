@@ -472,3 +472,25 @@ fn export_deletes_the_file_of_its_interrupted_run() {
     expected.insert("a".into());
     assert_eq!(list_names(), expected);
 }
+
+#[test]
+fn upload_takes_a_missing_handover_from_another_file() {
+    let mut fixture = Fixture::new();
+    let handover = fixture.add_handover_block(1);
+    fixture.run(&format!("{EXPORT} --output a --allow-missing-handovers"), 0);
+    write_records(&mut fixture.opened, &[handover]);
+    fixture.run(&format!("{EXPORT} --output b --from-height 6"), 0);
+    let store = fixture.root.path().join("store");
+    fs::create_dir(&store).unwrap();
+    let flags = "--genesis genesis.json --archive-key key --archive-url";
+    fixture.run(
+        &format!("archive upload a b {flags} file://{}", store.display()),
+        0,
+    );
+    let generation = fixture.chain.network.generation;
+    let object = format!("store/{generation}/000000000000/000000000001-000000000006.archive");
+    fixture.run(
+        &format!("archive verify {object} --genesis genesis.json"),
+        0,
+    );
+}

@@ -60,3 +60,17 @@ impl SenderSummaryServer {
         self.0.try_push(peer.as_usize(), query);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A download needs the same pages from f + 1 peers, so one peer's rate limits it.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_timestamps_of_ten_years_are_fetched_within_an_hour() {
+        let block_count = 10 * 365 * 86_400;
+        let seconds = block_count * size_of::<u64>() / UPLOAD_BYTES_PER_SECOND;
+        assert!(seconds <= 3_600, "known issue: they take {seconds} s");
+    }
+}

@@ -5,6 +5,7 @@
 mod chain;
 
 use crossbeam_channel::Receiver;
+use morrow_archive::{StoreError, Uploader};
 use morrow_core::{Input, MemberInput};
 use morrow_crypto::{Digest, ShareSigner, Signer};
 use morrow_storage::DataLog;
@@ -111,6 +112,16 @@ fn proof_of_an_earlier_generation_is_recovered_from_a_damaged_log() {
     assert_eq!(opened.restored.evidence, [evidence]);
 }
 
+/// Its directory `root/store` does not exist yet.
+fn open_file_archive(genesis: &Genesis, root: &Path) -> OpenArchive {
+    let url = format!("file://{}/store", root.display());
+    let config = crate::ArchiveConfig {
+        key_file: Some(root.join("archive.key")),
+        ..crate::ArchiveConfig::new(url.parse().unwrap())
+    };
+    OpenArchive::open_for_node(&config, genesis, None, root).unwrap()
+}
+
 #[test]
 fn start_without_free_inodes_uploads_if_it_can_and_needs_no_store() {
     let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
@@ -121,14 +132,36 @@ fn start_without_free_inodes_uploads_if_it_can_and_needs_no_store() {
     write_records(&mut opened, &Chain::new(network).add_blocks(5, 1, 1_000));
     disk.set_inode_limit(0);
     let root = tempfile::tempdir().unwrap();
-    let store_path = root.path().join("store");
-    let config = crate::ArchiveConfig {
-        key_file: Some(root.path().join("archive.key")),
-        ..crate::ArchiveConfig::new(format!("file://{}", store_path.display()).parse().unwrap())
-    };
-    let archive = OpenArchive::open_for_node(&config, &genesis, None, root.path()).unwrap();
+    let archive = open_file_archive(&genesis, root.path());
     let prepare = || (archive.prepare_directory(disk.clone(), &network, options)).unwrap();
     assert_eq!(prepare().verified_end_height, 0);
-    std::fs::create_dir(store_path).unwrap();
+    std::fs::create_dir(root.path().join("store")).unwrap();
     assert_eq!(prepare().verified_end_height, 5);
+}
+
+#[test]
+fn first_object_needs_both_a_quorum_and_a_new_block() {
+    let (genesis, _) = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]);
+    let network = genesis.to_network();
+    for (has_quorum, lead_ms, expected) in [
+        (true, -1_000, false),
+        (false, 3_600_000, false),
+        (true, 3_600_000, true),
+    ] {
+        let (mut chain, root) = (Chain::new(network), tempfile::tempdir().unwrap());
+        let archive = open_file_archive(&genesis, root.path());
+        std::fs::create_dir(root.path().join("store")).unwrap();
+        let disk = morrow_storage::MemoryDisk::new();
+        let mut opened =
+            morrow_storage::open(disk, &network, chain::VALIDATOR, Options::default()).unwrap();
+        chain.now_ms = crate::clock::read_unix_ms().saturating_add_signed(lead_ms);
+        write_records(&mut opened, &[chain.add_block(1)]);
+        archive.defer_first_object(Some(opened.reader.clone()), &network, move || has_quorum);
+        archive.archive.load_coverage().unwrap();
+        let result = Uploader::new(archive.publisher.unwrap(), opened.reader).upload_object(true);
+        match expected {
+            true => assert!(result.unwrap()),
+            false => assert!(matches!(result, Err(StoreError::EmptyStore))),
+        }
+    }
 }

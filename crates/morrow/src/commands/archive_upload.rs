@@ -1,5 +1,6 @@
 //! `morrow archive upload`.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::BufReader;
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use morrow_node::{ArchiveConfig, ArchiveUrl, Config, OpenArchive};
 use morrow_storage::ArchiveReader;
-use morrow_types::{Genesis, Height, LogVerifier, Network};
+use morrow_types::{Genesis, Handover, Height, LogVerifier, Network};
 use rangemap::RangeSet;
 
 use crate::output::print_line;
@@ -49,10 +50,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let store = OpenArchive::open(&config, &genesis, sealing.as_ref())?;
     let verifier = Arc::new(verifier);
     store.archive.load_coverage()?;
+    let network = genesis.to_network();
+    let describe_failure = |path: &Path| format!("cannot upload {}", path.display());
+    // A file may lack a handover that its objects need, as those of versions 1 and 2 always do.
+    let mut handovers = BTreeMap::new();
+    for path in &arguments.archives {
+        let read = || anyhow::Ok(open_file(path, &network)?.verify_handovers(&network, &verifier)?);
+        for handover in read().with_context(|| describe_failure(path))? {
+            handovers.insert(handover.get_epoch(), handover);
+        }
+    }
+    let handovers = Vec::from_iter(handovers.into_values());
     let mut uploaded = RangeSet::new();
     for path in &arguments.archives {
-        let heights = upload_file(&store, path, &genesis.to_network(), &verifier)
-            .with_context(|| format!("cannot upload {}", path.display()))?;
+        let heights = upload_file(&store, path, &network, &verifier, &handovers)
+            .with_context(|| describe_failure(path))?;
         uploaded.insert(heights);
     }
     for heights in uploaded {
@@ -65,16 +77,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn open_file(path: &Path, network: &Network) -> Result<ArchiveReader<BufReader<File>>> {
+    Ok(ArchiveReader::new(
+        BufReader::new(File::open(path)?),
+        network,
+    )?)
+}
+
 /// Returns the heights of the file, all of which it has read from the store.
 fn upload_file(
     store: &OpenArchive,
     path: &Path,
     network: &Network,
     verifier: &Arc<LogVerifier>,
+    handovers: &[Arc<Handover>],
 ) -> Result<Range<u64>> {
     let publisher = store.publisher.as_ref().expect("the archive has a key");
-    let mut file = ArchiveReader::new(BufReader::new(File::open(path)?), network)?;
-    let handovers = file.verify_handovers(network, verifier)?;
+    let mut file = open_file(path, network)?;
     let (first, last) = file.get_heights().into_inner();
     let heights = first.0..last.plus(1).0;
     store.archive.verify_heights(&heights)?;
@@ -86,7 +105,7 @@ fn upload_file(
                 .map_err(|error| read_result = Err(error))
                 .ok()?
         });
-        publisher.import_blocks(gap, chunks, verifier.clone(), &handovers)?;
+        publisher.import_blocks(gap, chunks, verifier.clone(), handovers)?;
         read_result?;
     }
     if let Some(gap) = store.archive.list_incomplete_heights(&heights)?.first() {

@@ -15,7 +15,7 @@ fn format_call(name: &str, path: &Path, byte_count: u64) -> String {
 }
 
 #[track_caller]
-fn assert_synced(calls: &[String], path: &Path) {
+pub fn assert_synced(calls: &[String], path: &Path) {
     let expected = format_call("sync", path, 0);
     assert!(calls.contains(&expected), "{path:?} was not synced");
 }

@@ -221,3 +221,22 @@ fn member_without_a_card_must_leave_in_the_first_change() {
     network.approve_change(0..4, "c");
     network.complete_ceremony(0..4, "c");
 }
+
+#[test]
+fn repeated_finish_syncs_the_share_of_a_killed_run() {
+    let (network, shim) = (
+        TestNetwork::start(&[]),
+        crate::disk_shim::DiskShim::compile(),
+    );
+    network.approve_refresh("c");
+    network.complete_ceremony(0..4, "c");
+    network.run_members(0..1, "finish --channel c");
+    let line = "reconfigure finish --channel c --config validator-0/config.toml";
+    let calls = shim.record_calls(network.create_client_command(line));
+    for path in network
+        .run_script("ls -d validator-0/epochs validator-0/epochs/*")
+        .lines()
+    {
+        crate::durability::assert_synced(&calls, &network.directory.path().join(path));
+    }
+}
