@@ -74,8 +74,6 @@ The `verify` of 0.4.0 accepted a new receipt in generation 0, and refused those 
 | A reader has the previous genesis file and reaches no node of the new generation. | If more than a third of its nodes report the old generation, that is exactly a halted network, which a ledger must be able to read. With fewer, readers and gateways withhold old blocks and stored receipts. A hostile node that claims to be ready, and replays each block as the clock passes its time, is exactly the one reachable node of a live network. |
 | A quorum rolls back without a generation, and the replaced blocks are pruned. | An undeclared rollback counts toward f. The sender index and signed timestamps notice a lost last transfer. Wiped validators lack the timestamps, which is a [known issue](bugs/cursor-above-lost-blocks-pays-twice.md). |
 
-A reader also does not stop if a withdrawn handover has replaced so many admin keys that the document lacks a quorum of them. It then reports that the nodes are in another generation, and accepts none of their blocks.
-
 ## The exact rule for claims
 
 `expired`, a listing's count and a height have no proof, so a client needs [signed claims](../docs/reference/formats.md#claims) from f + 1 current members.

@@ -10,4 +10,4 @@ A model that tested recoveries found it. Every data directory was lost after a c
 
 **Cost.** If more than a third of a short node list is hostile and no node serves the handover, they can stop such a reader.
 
-**Tests.** `reported_generation_needs_approvals_only_while_the_admins_are_known` and `test_client_that_lacks_the_admins_of_its_epoch_stops_at_a_reported_generation`.
+**Tests.** `generation_of_unknown_admins_ends_a_reader_only_once_it_is_reported` and `test_client_that_lacks_the_admins_of_its_epoch_stops_at_a_reported_generation`.

@@ -8,4 +8,11 @@
 
 **Idea.** Below a handover that retires the key, jump to the handover and fetch downward, as after a long gap.
 
+A second model weighed that and one other design, and built neither. **A fix is left to try.**
+
+| Option | What it must still solve |
+|---|---|
+| Jump to the handover | The validator would download its whole duplicate window again, 330 blocks, before it votes. That would hit every validator that is a block behind at an ordinary change of keys. |
+| Learn the digests downward into `required_digests`, and then fetch upward | It costs a round trip for each block. The link block before a long jump, and a jump's target below the handover, are still taken unlinked, and a pruned block must still lead to a jump. |
+
 **Test.** `known_issue_member_behind_a_known_handover_stores_no_block_of_the_retired_key`.

@@ -334,6 +334,30 @@ def test_client_that_lacks_the_admins_of_its_epoch_stops_at_a_reported_generatio
         mock.create_client().check_generation()
 
 
+@pytest.mark.parametrize("count", [4, 1])
+def test_client_stops_at_a_generation_whose_admins_were_replaced_offline(
+    mock: MockNetwork, count: int
+) -> None:
+    append_old_blocks(mock)
+    client = mock.create_client(count)
+    serve_log(mock, mock.validators, start_generation(mock.log, 1, []))
+    with pytest.raises(GenerationEndedError):
+        client.check_generation()
+
+
+def test_half_of_the_list_cannot_stop_a_live_client_without_approvals(mock: MockNetwork) -> None:
+    mock.log.start_ms = int(time.time() * 1000) - 1000
+    mock.log.append_block([])
+    serve_log(mock, mock.validators)
+    client, other = mock.create_client(), FakeLog()
+    other.append_block([])
+    document = start_generation(other, 1, [])
+    for validator in mock.validators[:2]:
+        validator.generation = document
+        validator.status.generation = other.network.trust.generation
+    client.check_generation()
+
+
 def test_change_of_the_group_key_withdraws_no_height() -> None:
     log = FakeLog()
     log.append_block([])

@@ -252,8 +252,14 @@ class GenerationCheck:
         )
         self._reported[connection] = generation
         report_count = sum(it.id == generation.id for it in list(self._reported.values()))
-        is_reported = report_count > max(1, get_fault_count(len(self._connections)))
-        if not membership.knows_current_members() or membership.is_ended_by(generation):
+        node_count = len(self._connections)
+        is_reported = report_count == node_count or report_count > max(
+            1, get_fault_count(node_count)
+        )
+        is_reported = is_reported and not self._has_live_node()
+        if not membership.knows_current_members() or membership.is_ended_by(
+            generation, is_reported=is_reported
+        ):
             # The signers may have retired in a handover that this node hides.
             calls = [
                 start_thread(partial(fetch_latest_handover, membership, it))
@@ -263,3 +269,22 @@ class GenerationCheck:
             if membership.is_ended_by(generation, is_reported=is_reported):
                 membership.stop_client(GenerationEndedError(generation.kept_height, generation.id))
         return proto.GetStatusResponse()
+
+    def _has_live_node(self) -> bool:
+        """Returns whether a ready node has a new block of the client's generation.
+
+        Over a third of a short list can be hostile, and must not stop a live client.
+        """
+        membership = self._membership
+
+        def is_live(connection: Connection) -> bool:
+            status = connection.fetch_status(_CALL_TIMEOUT_S)
+            generation = status.generation or membership.network.id
+            if generation != membership.network.trust.generation or not status.is_ready:
+                return False
+            height = status.durable_height
+            header, _ = fetch_first_chunk(membership, connection, height, _CALL_TIMEOUT_S)
+            return self._is_new(header.timestamp_ms)
+
+        others = [it for it in self._connections if it not in self._reported]
+        return any(ask_validators(others, is_live))

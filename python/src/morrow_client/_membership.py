@@ -55,8 +55,8 @@ class Membership:
         """Returns whether `generation` is later than the client's, and the current admins' work.
 
         Any node can replay an earlier document, or one that retired admins have signed.
-        If it `is_reported` by more nodes than can be hostile, that suffices while the current
-        admins are unknown, because no node serves those of an epoch that it has withdrawn.
+        If it `is_reported` by more nodes than can be hostile, that suffices, because it can have
+        withdrawn the client's epoch, or replaced its admins offline.
         """
         if generation.kept_handover is not None:
             # It fails if the document descends from a sibling of the client's generation.
@@ -77,7 +77,7 @@ class Membership:
         return (
             generation.network_id == self.network.id
             and generation.min_timestamp_ms > self.network.trust.rows[-1].min_timestamp_ms
-            and (approval_count >= quorum if epoch >= self.network.trust.epoch else is_reported)
+            and (is_reported or (approval_count >= quorum and epoch >= self.network.trust.epoch))
         )
 
     def check_recoveries(self, header: Header, lane_indexes: Sequence[int]) -> None:

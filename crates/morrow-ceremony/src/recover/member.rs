@@ -317,6 +317,7 @@ impl RecoveringMember {
     }
 
     /// Fails if the member has begun to replace its group key, and `generation` has no later one.
+    /// An offline change has no `ready`, so this also checks the clients that a removal would refuse.
     fn check_offline_change(&self, generation: &Generation) -> Result<()> {
         let (directory, genesis) = (self.store.config.to_key_directory(), &self.store.genesis);
         if let Some(OfflineChange { parent, .. }) = OfflineChange::load(&directory, genesis)?
@@ -329,6 +330,8 @@ impl RecoveringMember {
                 "the generation keeps a group key that this member is replacing, and that may be stolen; propose again with --configuration and the file that `morrow reconfigure finish` wrote. To keep that key, delete {}",
                 OfflineChange::get_path(&directory).display()
             );
+            (self.store.config.api)
+                .check_client_members(&generation.configuration.change, self.id)?;
         }
         Ok(())
     }

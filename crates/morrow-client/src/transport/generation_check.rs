@@ -156,13 +156,11 @@ impl EpochTracker {
         }
     }
 
-    /// Call if a node reports another generation. That node alone cannot stop a reader that lacks
-    /// the admins of its own epoch.
+    /// Call if a node reports another generation. That node alone cannot stop a reader unless the
+    /// admins that the reader knows have approved it.
     pub async fn check_withdrawn_epoch(self: &Arc<Self>) {
-        if self.get_latest().is_none() {
-            // The check itself stops the client.
-            let _ = self.run_check().await;
-        }
+        // The check itself stops the client.
+        let _ = self.run_check().await;
     }
 
     /// Returns whether [`Self::confirm_keys`] and [`Self::check_block_generation`] would succeed without a
@@ -374,7 +372,10 @@ impl EpochTracker {
                 deadline.get_or_insert_with(|| Instant::now() + SKEWED_TIP_TIMEOUT);
             }
         }
-        let result = match other_counts.iter().find(|(_, count)| **count >= threshold) {
+        let result = match other_counts
+            .iter()
+            .find(|(_, count)| **count >= threshold.min(node_count))
+        {
             _ if is_live => CheckResult::Confirmed,
             Some((id, _)) => CheckResult::OtherGeneration(*id),
             None if has_recent_tip || answer_count >= threshold || node_count == 1 => {

@@ -95,7 +95,7 @@ impl TrustState {
     }
 
     /// Like [`Self::check_generation`], for a generation that more nodes report than can be hostile.
-    /// If it has withdrawn the reader's epoch, no node serves those admins, so the reports suffice.
+    /// It can have withdrawn the reader's epoch, or replaced its admins offline, so the reports suffice.
     pub fn check_reported_generation(
         &mut self,
         signed: &SignedGeneration,
@@ -124,8 +124,9 @@ impl TrustState {
         let min_timestamp_ms = self.verifier.get_table().get_last_row().min_timestamp_ms;
         let has_ended = generation.network == self.network.id
             && generation.min_timestamp_ms > min_timestamp_ms
-            && (self.get_current_epoch())
-                .map_or(is_reported, |it| signed.is_approved_by(&it.configuration));
+            && (is_reported
+                || (self.get_current_epoch())
+                    .is_some_and(|it| signed.is_approved_by(&it.configuration)));
         if has_ended {
             return Err(StopCause::GenerationEnded {
                 kept_height: generation.get_kept_height(),

@@ -378,23 +378,37 @@ fn only_a_quorum_of_the_latest_admins_ends_a_generation() {
 }
 
 #[test]
-fn reported_generation_needs_approvals_only_while_the_admins_are_known() {
+fn generation_of_unknown_admins_ends_a_reader_only_once_it_is_reported() {
     let [mut log, mut grown] = [(); 2].map(|()| TestLog::new(4, Default::default()));
     log.start_generation(Height(0));
     let mut signed = log.genesis.generations[0].clone();
-    // The admins of the reader's epoch have signed it, and no founder has.
     signed.approvals.clear();
     grown.grow_network(10);
-    assert_eq!(
-        create_trust_state(&grown).check_reported_generation(&signed),
-        Ok(())
-    );
-    grown.handover = None;
-    assert!(
-        create_trust_state(&grown)
-            .check_reported_generation(&signed)
-            .is_err()
-    );
+    for handover in [grown.handover.clone(), None] {
+        grown.handover = handover;
+        assert_eq!(create_trust_state(&grown).check_generation(&signed), Ok(()));
+        assert!(
+            create_trust_state(&grown)
+                .check_reported_generation(&signed)
+                .is_err()
+        );
+    }
+}
+
+#[tokio::test]
+async fn follower_stops_at_a_generation_whose_admins_were_replaced_offline() {
+    for node_count in [4, 1] {
+        let mut mock = MockNetwork::start(&[Honest; 4]).await;
+        append_transfers(&mock);
+        let (_, cause) = start_generation(&mock);
+        mock.log.lock().unwrap().genesis.generations[0]
+            .approvals
+            .clear();
+        mock.nodes.nodes.truncate(node_count);
+        let mut follower = mock.create_follower(FollowConfig::new(Height(9)));
+        let result = tokio::time::timeout(Duration::from_secs(20), follower.next_block()).await;
+        assert_stopped(result.expect("the follower stops"), cause);
+    }
 }
 
 #[test]

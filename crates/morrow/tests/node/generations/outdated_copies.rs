@@ -84,6 +84,36 @@ fn approver_with_evidence_of_a_removal_refuses_the_earlier_members() {
 }
 
 #[test]
+fn approver_with_evidence_of_a_replaced_admin_key_refuses_the_earlier_one() {
+    let mut network = TestNetwork::start(&[]);
+    network.stop_founders(Signal::TERM);
+    network.run_script("mkdir backup; cp -a validator-[0-2] backup");
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.read_output("keygen --output admin.key");
+    let card = network.run_members(
+        3..4,
+        "card --directory . --output card.json --admin-key admin.key",
+    );
+    let code = card.split_whitespace().last().unwrap();
+    let digest = network.publish_change(0, "card.json");
+    network.approve_digest(0..4, &format!("{digest} --confirm {code}"));
+    network.wait_for_durable_epoch(1);
+    network.wait_until_only_current_secrets_remain(3);
+    network.stop_founders(Signal::KILL);
+    network.run_script("rm -r validator-[0-2]; mv backup/* .; rm -r validator-[0-2]/data");
+    for id in 0..3 {
+        network.read_output(&format_step("prepare", id));
+    }
+    let approve = format!("approve --id {}", network.propose_generation(""));
+    network.read_output(&format_step("prepare", 3));
+    assert_failure(
+        &network.run_client(&format_step(&approve, 0)),
+        1,
+        "brings back member 3",
+    );
+}
+
+#[test]
 fn observer_imports_the_kept_blocks_of_an_archive_with_withdrawn_ones() {
     let mut network = TestNetwork::start(&[]);
     let kept_height = network.write_receipt("kept.json");

@@ -306,6 +306,26 @@ fn generation_does_not_keep_a_key_that_the_member_is_replacing() {
 }
 
 #[test]
+fn offline_removal_is_not_approved_while_a_client_has_no_member() {
+    let (network, _) = create_approved_network();
+    network.read_output("reconfigure card --offline --genesis genesis.json --output card.json --config validator-0/config.toml");
+    network.edit_config(0, |config| {
+        config.api.tls = Some(morrow_node::ApiTlsConfig {
+            certificate: "api.pem".into(),
+            private_key: "api.key".into(),
+            clients: vec!["unnamed.pem".into()],
+            client_members: Default::default(),
+        })
+    });
+    let (_, id) = network.forge_proposal(|generation| {
+        let change = &mut generation["configuration"]["change"];
+        change["key"] = serde_json::json!({ "first_epoch": 1, "quorum": 3, "cards": [] });
+        change["members"].as_array_mut().unwrap().pop();
+    });
+    network.assert_step_failure(&format!("approve --id {id}"), 0, "api.tls.client_members");
+}
+
+#[test]
 fn repeated_prepare_does_not_end_the_installed_generation() {
     let (mut network, id) = create_approved_network();
     network.run_steps(&format!("install --id {id}"), 0..4);
