@@ -6,7 +6,7 @@ Models noted these from reading.
 
 | Lead | Result |
 |---|---|
-| Hostile peers can still fill a link within their limits. | [Real by calculation, and open](bugs/snapshot-flood-fills-link.md). |
+| Hostile peers can still fill a link within their limits. | [Real by calculation, and narrowed](bugs/snapshot-flood-fills-link.md). |
 | Simulations of the worst attack run out of memory. | [Real, and fixed](bugs/simulator-exhausts-memory.md). |
 | Lanes with wide windows can fill one receiver's pool. | Not run. By reading, they get only the half that lanes borrow, which `fill-pool` already takes. |
 | Valid erasure-coded batches cause as many packets as repeated shards did. | Not tried. |

@@ -61,7 +61,7 @@ runs with relays, and 10 and 12 s in two runs of an earlier build. Relays were n
 
 | Step | Rule | Reason |
 |---|---|---|
-| Detect | A control connection whose data has no reply is probed. It is *delayed* if nothing arrives for 2Δ + 250 ms more, which takes about 1 s in all. | The connection closes only after 3 s. It stays open while a relay is sought, in case it recovers. |
+| Detect | A control connection whose data has no reply is probed. It is *delayed* if nothing arrives for 2Δ + 250 ms more, which takes about 1 s in all. So is one that [only trickles](bugs/trickling-link-gets-no-relay.md). | The connection closes only after 3 s. It stays open while a relay is sought, in case it recovers. |
 | Find | Validators tell each other whom they reach directly. Only those that claim the peer are asked, in random order, one every 500 ms. | Nobody claims a validator that is down, so it causes no further requests. |
 | Open | The relay dials the peer's address from its own `peer.addresses`. The peer answers only while its consensus thread runs. The bulk connection follows the control connection. | A requester cannot direct it to any other address, and a stalled peer is no broken link. |
 | Replace | A probe follows all data in a tunnel. Above a round trip of 2Δ, another relay takes over if it is a quarter faster. None gets a second turn before the others. | A hostile relay can drop, stall or slow a tunnel. If every path is slow, a change gains nothing. |

@@ -56,7 +56,6 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Archive | A start on a full volume still uploads to an empty store, and so does an unpruned observer. A clock that is far behind lifts that hold. [Real, and fixed](bugs/step-one-defeats-empty-archive-check.md). |
 | Keys | A joiner logged an error of its backup once. [Real, and fixed](bugs/joiner-logs-backup-error.md). |
 | Simulator | Its guard committee has size 8 by default, and that of a new network 62. |
-| Links | An address that leads to the dialer itself gets no backoff. |
 | Keys | Restoring an older key backup may let `backup_command` overwrite the latest one. A missing `id-directory` link falls back to the older records of the key directory. |
 | Recovery | `recover rehearse` also runs if a directory holds a quorum of production keys. |
 | Votes | The vote serial covers neither `CandidateHeld` nor stored votes. |

@@ -19,7 +19,7 @@ A penalty for snapshots alone would have moved the attack to repeated batches, w
 Seven real processes ran with a budget of 4 MB/s, two attackers, and links of 64 Mbit/s set by `tc`. In three runs each, the victim received 7.3 to 7.9 MB/s under 0.3.0, and 0.8 to 0.9 MB/s with the fix.
 The machine was too busy to compare latencies.
 
-## Cost, and what remains
+## Cost, and what remained
 
 Answers to a validator's earlier process count eight times, which can delay that peer's data after a restart.
 With other messages, 49 peers can still send 87 MB/s of bulk data and 44 MB/s of control messages, which together exceed 1 Gbit/s. Nothing at the receiver stops a host that ignores TCP's window.
@@ -32,7 +32,22 @@ The control limit was later halved, which leaves 109 MB/s. A shared limit was th
 If honest lanes use their 43, a fair share is 0.76 MB/s for each peer that asks for more. An honest peer needs 0.86 for its guaranteed lane and its forwarded shards, so the limit would cut it too, also on a faster link.
 A fix must instead charge a peer more for the data that the lanes discard, which the transport does not learn.
 
+## The shared limit
+
+An equal share fails because it counts the same for every peer at all times. So each peer now has a *guarantee* that covers what it must be able to send: its lane's guaranteed rate, plus one part in n of the total for the shards that it forwards.
+Above that, it is read only while all bulk data stays within the total, which is 5/4 of the data budget. Honest peers alone stay below it. The lanes need not tell the transport what they discard.
+
+| MB/s at 150 validators, in a model of the reads | Before | After |
+|---|---|---|
+| Bulk data of 49 hostile peers, while honest lanes use their 43 | 87 | 47 |
+| With their 22 of control messages, and the honest 43 | 152 | 112 |
+| With the 14 of hostile lanes' shards that honest peers forward | 166 | 126 |
+
+The last row is still above the 117 of a link, and neither row counts honest votes and statements. A lower guarantee would cut an honest peer that sends whole batches while all other lanes use shards.
+
+During a flood beside a high load, an honest lane that sends whole batches may get no more than its guaranteed rate at the flooded validator, on a link of any speed.
+
 ## Tests
 
-`hostile_peers_cannot_fill_a_link_within_their_limits`, which covers the bulk channel, `unrequested_answer_delays_the_next_read` and `requested_answers_do_not_count_toward_the_rate_limit` in `morrow-node`.
-`known_issue_hostile_peers_leave_a_link_the_guaranteed_rate_of_honest_lanes` is expected to fail.
+`hostile_peers_cannot_fill_a_link_within_their_limits`, `unrequested_answer_delays_the_next_read`, `requested_answers_do_not_count_toward_the_rate_limit`, `peers_that_flood_together_share_one_bulk_limit` and those of `peer/read_limiter.rs` in `morrow-node`.
+`known_issue_flood_leaves_a_link_the_forwarded_shards_of_hostile_lanes` is expected to fail.

@@ -49,8 +49,8 @@ pub struct Dialer<'a> {
     resolvers: Vec<Resolver>,
     /// The address of the latest success, which is tried first.
     preferred_address: Option<SocketAddr>,
-    /// The addresses at which another validator has answered. A hostile member's record can name
-    /// them, so that all honest validators flood their owner with handshakes.
+    /// The addresses at which another validator, or this one, has answered. A hostile member's
+    /// record can name them, so that all honest validators flood their owner with handshakes.
     wrong_addresses: BTreeMap<SocketAddr, FlapBackoff>,
     /// Counts attempts, to take the addresses in turn.
     next_index: usize,

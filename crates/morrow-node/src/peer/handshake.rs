@@ -82,10 +82,14 @@ pub struct Handshaker {
     upgrades: Option<UpgradeNotices>,
 }
 
-/// TLS has authenticated another member than the dialed one.
+/// TLS has authenticated another member than the expected one.
 #[derive(Debug, thiserror::Error)]
-#[error("the address belongs to validator {0}")]
-pub struct WrongValidator(MemberId);
+pub enum WrongValidator {
+    #[error("the address belongs to validator {0}")]
+    Other(MemberId),
+    #[error("the peer has this validator's identity")]
+    Own,
+}
 
 impl Handshaker {
     pub fn new(network_id: Digest, roster: Arc<PeerRoster>) -> Self {
@@ -145,7 +149,7 @@ impl Handshaker {
         }
         let stream = result.map_err(describe_tls_error)?.into();
         let (actual, _) = self.identify_peer(&stream)?;
-        ensure!(actual == peer, WrongValidator(actual));
+        ensure!(actual == peer, WrongValidator::Other(actual));
         Ok(stream)
     }
 
@@ -273,7 +277,7 @@ impl Handshaker {
         let admission = identity.and_then(|identity| self.roster.admit_identity(&identity));
         let admission = admission.context("the peer is not a member")?;
         let peer = admission.sender.member;
-        ensure!(peer != self.index, "the peer has this validator's identity");
+        ensure!(peer != self.index, WrongValidator::Own);
         Ok((peer, admission))
     }
 

@@ -19,7 +19,7 @@ pub const MESSAGE_COST: usize = 256;
 pub const HEAVY_LOAD_BYTE_RATE: usize = 12 * MIB;
 
 /// Leaves a peer enough for snapshots, packages and copies, however low the data budget is.
-const MIN_BULK_BYTE_RATE: usize = MIB / 2;
+pub const MIN_BULK_BYTE_RATE: usize = MIB / 2;
 
 const PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(20);
 /// A pause adds to each message delay, so it takes at most this fraction of Δ.
@@ -72,8 +72,15 @@ impl MeshLimits {
         }
     }
 
-    pub fn create_limiter(&self) -> RateLimiter {
-        RateLimiter::new(self.cost_per_second).with_extra_burst(self.extra_burst_cost)
+    /// Returns the bulk cost per second of all peers together. The quarter above `data_budget` covers
+    /// [`MESSAGE_COST`], repeats and copies.
+    pub fn get_total_bulk_rate(data_budget: usize) -> usize {
+        data_budget / 4 * 5
+    }
+
+    /// Returns a limiter for one peer.
+    pub fn create_limiter(&self, cost_per_second: usize) -> RateLimiter {
+        RateLimiter::new(cost_per_second).with_extra_burst(self.extra_burst_cost)
     }
 }
 
@@ -96,16 +103,5 @@ mod tests {
     fn hostile_peers_cannot_fill_a_link_within_their_limits() {
         let byte_rate = get_hostile_rate();
         assert!(byte_rate < LINK_BYTE_RATE, "byte_rate={byte_rate}");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_hostile_peers_leave_a_link_the_guaranteed_rate_of_honest_lanes() {
-        let honest_rate = morrow_types::DEFAULT_DATA_BUDGET as usize * 101 / 150;
-        let byte_rate = get_hostile_rate() + honest_rate;
-        assert!(
-            byte_rate < LINK_BYTE_RATE,
-            "known issue: byte_rate={byte_rate}"
-        );
     }
 }

@@ -24,6 +24,7 @@ mod mesh;
 #[cfg(test)]
 mod mesh_tests;
 mod path;
+mod read_limiter;
 mod registry;
 mod relay;
 mod requests;

@@ -1,16 +1,26 @@
 //! Decides whether the path of a link needs a replacement, long before the link counts as dead.
 //!
-//! A *probe* asks the other end for an immediate *echo*. A direct control link is probed only when
-//! its data has no reply, and is *delayed* if the probe has none either. On a relayed link a probe
+//! A *probe* asks the other end for an immediate *echo*. A direct control link is probed when its
+//! data has no reply, and is *delayed* if the probe has none either. On a relayed link a probe
 //! follows all data, inside TLS and in order, so the relay cannot delay the data without the probe.
+//!
+//! A direct control link with replies is probed too, but rarely. It is *throttled*, and so delayed, if
+//! other bytes keep arriving instead of the echo. A slow or paused peer does not cause that, because
+//! it reads before each write, and its first write after the probe has the echo.
 
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use morrow_types::{Channel, MemberId, ValidatorSet};
 
+use super::liveness::CHECK_INTERVAL;
+
 /// The time without a reply after which a direct control link is probed.
 const PROBE_DELAY: Duration = Duration::from_millis(250);
+/// The time between probes of a direct control link that has replies. Each echo costs a packet.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A link is throttled once bytes have arrived instead of the echo before this many checks.
+const THROTTLED_CHECK_COUNT: u32 = 4;
 /// One retransmission by TCP must not make a direct link delayed.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(250);
 /// The mean round trip moves by this fraction of each new sample's difference.
@@ -51,6 +61,14 @@ pub struct PathMonitor {
     probed_at: Option<Instant>,
     /// Whether data was queued after the latest probe.
     has_unprobed_data: bool,
+    /// When a direct control link is probed even if it has replies. `None` until the first check.
+    next_probe_at: Option<Instant>,
+    /// Whether bytes have arrived since the latest check, and since the unanswered probe.
+    has_read: bool,
+    /// The checks that have found `has_read` while the probe was unanswered.
+    overtaken_check_count: u32,
+    /// The round trip of a throttled link. It lasts until a probe shows that the link has recovered.
+    throttled_delay: Option<Duration>,
     owes_echo: bool,
     has_useful_copy: bool,
     mean_round_trip: Duration,
@@ -66,6 +84,10 @@ impl PathMonitor {
             status: PathStatus::default(),
             probed_at: None,
             has_unprobed_data: false,
+            next_probe_at: None,
+            has_read: false,
+            overtaken_check_count: 0,
+            throttled_delay: None,
             owes_echo: false,
             has_useful_copy: false,
             mean_round_trip: Duration::ZERO,
@@ -86,9 +108,16 @@ impl PathMonitor {
         self.has_unprobed_data |= self.is_relayed();
     }
 
-    /// Any byte ends the delay of a direct link. Returns the new status if it did.
+    /// Any byte ends the delay of a direct link that is not throttled. Returns the new status if it did.
     pub fn record_read(&mut self) -> Option<PathStatus> {
-        (!self.is_relayed() && self.status.delay.take().is_some()).then_some(self.status)
+        self.has_read = true;
+        let was_silent = !self.is_relayed() && self.throttled_delay.is_none();
+        (was_silent && self.status.delay.take().is_some()).then_some(self.status)
+    }
+
+    /// Call after a read that has left input in the socket. The echo may then wait for this end.
+    pub fn record_unread_input(&mut self) {
+        self.has_read = false;
     }
 
     pub fn handle_signal(&mut self, now: Instant, signal: Signal) {
@@ -98,6 +127,9 @@ impl PathMonitor {
                 if let Some(probed_at) = self.probed_at.take() {
                     let older_sum = self.mean_round_trip * (SMOOTHING_DIVISOR - 1);
                     self.mean_round_trip = (older_sum + (now - probed_at)) / SMOOTHING_DIVISOR;
+                    if std::mem::take(&mut self.overtaken_check_count) < THROTTLED_CHECK_COUNT {
+                        self.throttled_delay = None;
+                    }
                 }
             }
             Signal::Neighbors(neighbors) => self.status.neighbors = neighbors,
@@ -133,6 +165,7 @@ impl PathMonitor {
         }
         self.is_probe_due().then(|| {
             (self.probed_at, self.has_unprobed_data) = (Some(now), false);
+            (self.next_probe_at, self.has_read) = (Some(now + PROBE_INTERVAL), false);
             Signal::Probe
         })
     }
@@ -148,29 +181,41 @@ impl PathMonitor {
         silent_since: Option<Instant>,
         delay_bound: Duration,
     ) -> PathStatus {
+        let probe_age = self.probed_at.map_or(Duration::ZERO, |time| now - time);
         self.status.delay = match self.route {
             Route::Relayed(_) => {
-                let probe_age = self.probed_at.map_or(Duration::ZERO, |time| now - time);
                 Some(probe_age.max(self.mean_round_trip)).filter(|time| *time > delay_bound * 2)
             }
             Route::Direct => {
                 // A probe of a bulk link would wait behind its data.
                 self.has_unprobed_data = self.channel == Channel::Control
                     && self.probed_at.is_none()
-                    && silent_since.is_some_and(|time| now - time >= PROBE_DELAY);
+                    && (silent_since.is_some_and(|time| now - time >= PROBE_DELAY)
+                        || now >= *self.next_probe_at.get_or_insert(now + CHECK_INTERVAL));
+                self.detect_throttling(probe_age, delay_bound);
                 let times = self.probed_at.zip(silent_since);
                 let silence = times.map(|(probed_at, silent_at)| now - probed_at.max(silent_at));
-                silence.filter(|time| *time > delay_bound * 2 + RETRANSMISSION_TIME)
+                (silence.filter(|time| *time > delay_bound * 2 + RETRANSMISSION_TIME))
+                    .max(self.throttled_delay)
             }
         };
         self.status
+    }
+
+    fn detect_throttling(&mut self, probe_age: Duration, delay_bound: Duration) {
+        // Within the allowed round trip, bytes precede the echo on any link.
+        if std::mem::take(&mut self.has_read) && probe_age > delay_bound * 2 {
+            self.overtaken_check_count = self.overtaken_check_count.saturating_add(1);
+        }
+        if self.overtaken_check_count >= THROTTLED_CHECK_COUNT {
+            self.throttled_delay = Some(probe_age);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peer::liveness::CHECK_INTERVAL;
 
     const DELAY_BOUND: Duration = Duration::from_millis(100);
 
@@ -193,8 +238,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_direct_link_that_only_trickles_is_delayed() {
+    fn direct_link_that_only_trickles_is_delayed() {
         let (mut monitor, start) = (
             PathMonitor::new(Route::Direct, Channel::Control),
             Instant::now(),
@@ -207,7 +251,42 @@ mod tests {
             monitor.update_status(now, None, DELAY_BOUND);
             monitor.poll_signal(now);
         }
-        assert!(!monitor.is_neighbor(), "known issue");
+        assert!(!monitor.is_neighbor());
+    }
+
+    /// Has one character for each check: `.` for silence, `r` for a read, `u` for one that leaves unread
+    /// input, and `e` for an echo. Returns the checks after which the link is delayed as `D`.
+    fn trace_delays(inputs: &str) -> String {
+        let mut monitor = PathMonitor::new(Route::Direct, Channel::Control);
+        let start = Instant::now();
+        let run_check = |(index, input)| {
+            let now = start + CHECK_INTERVAL * index;
+            if input == 'e' {
+                monitor.handle_signal(now, Signal::Echo);
+            }
+            if input != '.' {
+                monitor.record_read();
+            }
+            if input == 'u' {
+                monitor.record_unread_input();
+            }
+            monitor.update_status(now, None, DELAY_BOUND);
+            monitor.poll_signal(now);
+            if monitor.is_neighbor() { '-' } else { 'D' }
+        };
+        (0..).zip(inputs.chars()).map(run_check).collect()
+    }
+
+    #[test]
+    fn link_is_throttled_until_an_echo_is_prompt_and_not_by_a_pause_of_either_end() {
+        for (inputs, expected) in [
+            ("rrerrrerrrerrr", "--------------"),
+            ("rrrrrrrerrrrreerr", "-----DDDDDDDDD---"),
+            ("rrr......rerrr", "--------------"),
+            ("rruuuuuuuuerrr", "--------------"),
+        ] {
+            assert_eq!(trace_delays(inputs), expected, "inputs={inputs}");
+        }
     }
 
     #[test]

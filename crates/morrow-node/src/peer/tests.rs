@@ -408,6 +408,26 @@ async fn requested_answers_do_not_count_toward_the_rate_limit() {
     assert!(measure_answers(100, true).await < TIMEOUT);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn peers_that_flood_together_share_one_bulk_limit() {
+    let network = TestNetwork::new(1);
+    let mut endpoint = network.start_endpoint(0, Channel::Bulk, &[]).await;
+    let mut configuration = Configuration::from_genesis(&network.genesis);
+    configuration.change.set_data_budget(4_000_000);
+    endpoint.mesh.enter_epoch(&configuration);
+    let frame = frame::encode_frame(&network.create_batch(100_000));
+    let started_at = Instant::now();
+    for peer in 1..4 {
+        let handshaker = network.create_handshaker(peer);
+        let connection = endpoint.connect(&handshaker, Channel::Bulk).await;
+        spawn_writer(connection.unwrap(), frame.repeat(120));
+    }
+    endpoint.receive_inputs(360);
+    // A peer's own limit passes its 12 MB within 1 s. Its guarantee of 2.25 MB/s takes over 3 s.
+    let elapsed = started_at.elapsed();
+    assert!(elapsed > Duration::from_secs(2), "elapsed={elapsed:?}");
+}
+
 /// Returns validator 0's control mesh, and validator 1's connection to it.
 async fn connect_control() -> (Endpoint, Connection) {
     let network = TestNetwork::new(1);
@@ -844,10 +864,10 @@ async fn message_from_before_the_first_link_arrives_first() {
     assert_eq!(receiver.receive_inputs(1)[0], (1, Some(create_ready(1))));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn address_of_another_validator_is_dialed_ever_less_often() {
+/// Validator 0 dials validator 1 at the address of `victim_index`.
+async fn check_backoff_of_wrong_address(victim_index: u16) {
     let network = TestNetwork::new(1);
-    let [handshaker, victim] = [0, 2].map(|index| network.create_handshaker(index));
+    let [handshaker, victim] = [0, victim_index].map(|index| network.create_handshaker(index));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let names = [listener.local_addr().unwrap().to_string()];
     let (purpose, get_delay_bound) = (Purpose::Link(Route::Direct), || TIMEOUT / 8);
@@ -865,6 +885,16 @@ async fn address_of_another_validator_is_dialed_ever_less_often() {
         _ = dialer.open_stream() => panic!("the wrong validator was accepted"),
         elapsed = accept_handshakes => assert!(elapsed >= Duration::from_secs(3), "{elapsed:?}"),
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn address_of_another_validator_is_dialed_ever_less_often() {
+    check_backoff_of_wrong_address(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn own_address_is_dialed_ever_less_often() {
+    check_backoff_of_wrong_address(0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -25,6 +25,8 @@ pub struct Proxies {
     pub stalls_after_hello: AtomicBool,
     /// Whether a burst of 16 KiB silences its direction, like a path that loses large packets.
     pub loses_large_writes: AtomicBool,
+    /// Whether each direction passes only 10 bytes every 100 ms.
+    pub is_trickling: AtomicBool,
     connections: Mutex<Vec<Weak<Connection>>>,
 }
 
@@ -118,7 +120,13 @@ impl Proxies {
             if let rate @ 1.. = self.bytes_per_second.load(Relaxed) {
                 thread::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64));
             }
-            if !is_silenced() && destination.write_all(&buffer[..byte_count]).is_err() {
+            let mut bytes = &buffer[..byte_count];
+            while self.is_trickling.load(Relaxed) && !bytes.is_empty() {
+                let part = bytes.split_off(..bytes.len().min(10)).unwrap();
+                let _ = destination.write_all(part);
+                thread::sleep(Duration::from_millis(100));
+            }
+            if !is_silenced() && destination.write_all(bytes).is_err() {
                 break;
             }
             if stalls_after_hello {

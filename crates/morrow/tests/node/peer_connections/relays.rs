@@ -94,6 +94,17 @@ async fn broken_link_is_relayed_until_it_is_repaired() {
     }
 }
 
+/// The proxies pass a few bytes several times a second, so neither end is ever silent.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn throttled_link_is_relayed() {
+    let proxied = ProxiedNetwork::start(3);
+    for dialer in 0..2 {
+        (proxied.proxies[dialer][1 - dialer].is_trickling).store(true, Relaxed);
+    }
+    proxied.network.wait_for_metric(2, RELAYED_TUNNELS, 2.0);
+    proxied.network.submit_transfers(100, 1_000).await;
+}
+
 #[test]
 fn tunnel_needs_no_name_lookup() {
     let directory = tempfile::tempdir().unwrap();
