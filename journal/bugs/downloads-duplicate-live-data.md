@@ -31,10 +31,10 @@ Fewer downloads shorten the lag on a shared link. They were not kept, because si
 
 A hostile peer can send late data on purpose. A validator that cannot fetch a block's batches then starts its downloads 2.5 s later.
 
-## What remains open
+## Links below the live traffic
 
-Seeds 5, 6 and 9 draw links that are really below the live traffic. Their validators follow by downloads, at a lag of up to 6 s, and can fall behind again when their pause ends.
+Seeds 5, 6 and 9 draw links that are really below the live traffic, so their validators follow by downloads. The [rules for a paused validator](paused-slow-link-stays-behind.md) lowered their lags from 6.0, 5.8 and 5.4 s to 4.8, 3.7 and 2.3 s.
 
 ## Tests
 
-`downloads_do_not_make_a_full_link_fall_behind` in `morrow-sim`. `known_issue_link_below_the_live_traffic_falls_behind_again` now has those three seeds.
+`downloads_do_not_make_a_full_link_fall_behind` and `link_below_the_live_traffic_lags_by_under_five_seconds` in `morrow-sim`.

@@ -9,6 +9,16 @@ fn run_scenario(text: &str) -> Report {
     run_without_violation(&Scenario::from_toml(text).unwrap())
 }
 
+fn measure_lags_ms<const N: usize>(name: &str, seeds: [u64; N]) -> [f64; N] {
+    let mut scenario = load_scenario(name);
+    seeds.map(|seed| {
+        scenario.seed = seed;
+        let report = morrow_sim::run(&scenario).unwrap();
+        assert!(report.violations.is_empty(), "{:?}", report.violations);
+        report.service.max_durable_lag_ms
+    })
+}
+
 /// A receipt takes about 7 s on such paths.
 #[test]
 fn long_paths_are_not_mistaken_for_congestion() {
@@ -58,6 +68,20 @@ fn downloads_do_not_make_a_full_link_fall_behind() {
     let report = run_scenario(include_str!("../scenarios/saturated-lanes.toml"));
     let lag_ms = report.service.max_durable_lag_ms;
     assert!(lag_ms < 5_000.0, "lag_ms={lag_ms}");
+}
+
+/// These seeds draw links that carry the blocks, but not the live traffic.
+#[test]
+fn link_below_the_live_traffic_lags_by_under_five_seconds() {
+    let lags_ms = measure_lags_ms("saturated-lanes", [5, 6, 9]);
+    assert!(lags_ms.iter().all(|it| *it < 5_000.0), "{lags_ms:?}");
+}
+
+/// The pause takes 5 s.
+#[test]
+fn paused_validator_on_a_slow_link_falls_no_further_behind() {
+    let lags_ms = measure_lags_ms("paused-slow-link", [1, 2, 3, 4]);
+    assert!(lags_ms.iter().all(|it| *it < 8_000.0), "{lags_ms:?}");
 }
 
 /// These costs were the defaults when the scenarios were found. No preemption excuses a failed check.

@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::LazyLock;
 
-use common::{assert_only_check_fails, load_scenario};
+use common::assert_only_check_fails;
 use morrow_sim::{Check, Report, Scenario, run};
 
 fn run_scenario(text: &str) -> Report {
@@ -34,28 +34,6 @@ fn known_issue_slowest_processor_is_still_behind_after_an_overload() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_link_below_the_live_traffic_falls_behind_again() {
-    let mut scenario = load_scenario("saturated-lanes");
-    let measure_lag_ms = |seed| {
-        scenario.seed = seed;
-        let report = run(&scenario).unwrap();
-        assert_only_check_fails(&report, Check::NotCaughtUp);
-        report.service.max_durable_lag_ms
-    };
-    // These seeds draw the slowest links.
-    let lags_ms = [5, 6, 9].map(measure_lag_ms);
-    assert!(
-        lags_ms.iter().all(|lag_ms| *lag_ms < 15_000.0),
-        "{lags_ms:?}"
-    );
-    assert!(
-        lags_ms.iter().all(|lag_ms| *lag_ms < 5_000.0),
-        "known issue"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_overload_of_slow_links_keeps_the_p99_under_three_seconds() {
     let report = run_scenario(include_str!("../scenarios/slow-validators.toml"));
     assert!(report.violations.is_empty(), "{:?}", report.violations);
@@ -74,20 +52,4 @@ fn known_issue_vote_of_a_leader_does_not_wait_behind_a_large_proposal() {
     let report = run(&scenario).unwrap();
     assert_only_check_fails(&report, Check::VoteQueued);
     assert!(report.violations.is_empty(), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_paused_validator_on_a_slow_link_falls_no_further_behind() {
-    let mut scenario =
-        Scenario::from_toml(include_str!("known_issues/paused-slow-link.toml")).unwrap();
-    let lags_ms = [1, 2, 3, 4].map(|seed| {
-        scenario.seed = seed;
-        let report = run(&scenario).unwrap();
-        assert!(report.violations.is_empty(), "{:?}", report.violations);
-        report.service.max_durable_lag_ms
-    });
-    assert!(lags_ms.iter().all(|it| *it < 20_000.0), "{lags_ms:?}");
-    // The pause takes 5 s.
-    assert!(lags_ms.iter().all(|it| *it < 8_000.0), "known issue");
 }

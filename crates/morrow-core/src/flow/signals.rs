@@ -7,8 +7,8 @@ use std::time::Duration;
 pub(crate) struct LoadSignals {
     /// The cost per second that this validator has recently received and verified, from all lanes.
     pub throughput: usize,
-    /// How far the quorum round trip on the control connections exceeds 2Δ. No bulk data waits
-    /// there, so this part of a delay is no sign of a queue.
+    /// How far the quorum round trip on the control connections exceeds 2Δ, without the time of
+    /// jobs. No bulk data waits there, so this part of a delay is no sign of a queue.
     pub round_trip_excess: Duration,
     /// How long batches wait for a sync of the data log.
     pub data_sync_delay: Duration,

@@ -70,10 +70,12 @@ impl Log {
     }
 
     /// Returns the lag that downloads must close, if there is one. A validator whose live data
-    /// `is_paused` lacks the batches of the latest blocks too.
+    /// `is_paused` lacks the batches of the latest block too. If the pause ended during its download,
+    /// the validator would also fetch those batches, beside the live data.
     pub fn get_download_lag(&self, is_paused: bool) -> Option<DownloadLag> {
         let previous_height = self.sync.network_height.minus(1);
-        let lacks_blocks = self.is_behind() || (is_paused && previous_height > self.tip.height);
+        let lacks_blocks =
+            self.is_behind() || (is_paused && self.sync.network_height > self.tip.height);
         let has_backlog = lacks_blocks && !self.sync.downloads.has_above(previous_height);
         let lag = if has_backlog || !self.sync.is_window_complete() {
             Some(DownloadLag::Backlog)
@@ -198,6 +200,7 @@ impl Log {
                 );
             }
         }
+        sync.downloads.is_live_data_late = live_data == LiveData::Draining;
         let may_start = (sync.unsynced.len() as u64) < count;
         for (height, peer_count) in sync.downloads.update(io, &heights, may_start) {
             sync.history.record_refusals(height, peer_count);

@@ -98,15 +98,37 @@ impl RoundTripMonitor {
         }
     }
 
+    /// Returns the quorum round trip without the time of jobs. A peer claims its syncs
+    /// and its jobs as one delay, so up to the own `job_delay` of each claim counts as jobs.
+    pub fn measure_path_delay(&self, io: &Context, job_delay: Duration) -> Duration {
+        let get_delay =
+            |peer: &PeerDelays| Some(peer.get_total()? - peer.processing_delay?.min(job_delay));
+        let delay = select_quorum_delay(io, self.list_delays(io, get_delay));
+        delay.unwrap_or_default() + self.sync_delay
+    }
+
+    /// Returns the delays of the active peers.
+    fn list_delays(
+        &self,
+        io: &Context,
+        get_delay: impl Fn(&PeerDelays) -> Option<Duration>,
+    ) -> Vec<Duration> {
+        let peers = io.network.iter_validators().zip(&self.peers);
+        (peers.filter(|(index, _)| !io.is_inactive(*index)))
+            .filter_map(|(_, peer)| get_delay(peer))
+            .collect()
+    }
+
     /// Selects the fastest quorum again. Call after each claim or answer.
     pub fn update_quorum_delay(&mut self, io: &Context) {
-        let peers = io.network.iter_validators().zip(&self.peers);
-        let mut delays: Vec<_> = (peers.filter(|(index, _)| !io.is_inactive(*index)))
-            .filter_map(|(_, peer)| peer.get_total())
-            .collect();
+        let delays = self.list_delays(io, PeerDelays::get_total);
         self.slowest_delay = delays.iter().copied().max();
-        // This validator is one member of the quorum.
-        let index = io.network.quorum - 2;
-        self.quorum_delay = (index < delays.len()).then(|| *delays.select_nth_unstable(index).1);
+        self.quorum_delay = select_quorum_delay(io, delays);
     }
+}
+
+fn select_quorum_delay(io: &Context, mut delays: Vec<Duration>) -> Option<Duration> {
+    // This validator is one member of the quorum.
+    let index = io.network.quorum - 2;
+    (index < delays.len()).then(|| *delays.select_nth_unstable(index).1)
 }

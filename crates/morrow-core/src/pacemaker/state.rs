@@ -261,10 +261,20 @@ impl Pacemaker {
         self.estimate_delay(io, self.round_trips.get_quorum_delay())
     }
 
-    /// Returns the estimate for a round trip of `peer_delay` plus the own processing delay. It is Δ
-    /// for a round trip within 2Δ.
+    /// Returns the same without the time of jobs, which grows with an overload.
+    pub fn get_path_estimate(&self, io: &Context) -> Duration {
+        let job_delay = self.mode.get_certification_delay(io);
+        self.scale_round_trip(io, self.round_trips.measure_path_delay(io, job_delay))
+    }
+
+    /// Returns the estimate for a round trip of `peer_delay` plus the own processing delay.
     fn estimate_delay(&self, io: &Context, peer_delay: Option<Duration>) -> Duration {
         let round_trip = peer_delay.unwrap_or_default() + self.get_processing_delay(io);
+        self.scale_round_trip(io, round_trip)
+    }
+
+    /// Returns Δ for a `round_trip` within 2Δ.
+    fn scale_round_trip(&self, io: &Context, round_trip: Duration) -> Duration {
         let excess = round_trip.saturating_sub(io.get_delay(ROUND_TRIP));
         (io.get_delay(DELAY_BOUND) + excess * self.timing.round_trip_gain_percent / 100)
             .min(get_max_delay_estimate(&io.network))

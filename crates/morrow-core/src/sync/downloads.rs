@@ -43,6 +43,8 @@ pub(crate) struct Downloads {
     large_sample_countdown: usize,
     /// When a download was last open.
     active_at: Duration,
+    /// Whether live data is queued for this validator's link, so that answers wait behind it.
+    pub(crate) is_live_data_late: bool,
     /// The block that starts the current epoch, which needs no peer.
     pub(crate) handover: Option<Arc<DurableBlock>>,
     /// The digests that the hash chain requires next to the gaps in the log.
@@ -75,6 +77,7 @@ impl Downloads {
             limit: DownloadLimit::default(),
             large_sample_countdown: 0,
             active_at: Duration::ZERO,
+            is_live_data_late: false,
             handover: None,
             required_digests: BTreeMap::new(),
         }
@@ -156,6 +159,7 @@ impl Downloads {
             self.active_at = io.now;
         } else if io.now > self.active_at + SAMPLE_LIFETIME {
             self.sources.clear_samples();
+            self.limit = DownloadLimit::default();
         }
         // A job's result must find the download that started it.
         self.downloads
@@ -210,6 +214,10 @@ impl Downloads {
         // Duplicates of small chunks fill no link, so their slow answers postpone no hedge for long.
         if is_urgent && self.large_sample_countdown == 0 {
             hedge = hedge.min(io.get_delay(MAX_FETCH_TIMEOUT));
+        }
+        // A request stays overdue, so the first answer would otherwise start a hedge for every block.
+        if !self.sources.has_samples() && (!is_urgent || self.is_live_data_late) {
+            hedge = io.get_delay(MAX_FETCH_TIMEOUT) / (1 + u32::from(is_urgent));
         }
         let timeouts = Timeouts {
             hedge,

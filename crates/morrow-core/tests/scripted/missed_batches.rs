@@ -175,8 +175,7 @@ fn late_shards_postpone_a_finalized_batch_by_at_most_four_response_times() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_late_shards_of_one_peer_do_not_postpone_a_finalized_batch() {
+fn late_shards_of_one_peer_do_not_postpone_a_finalized_batch() {
     let lag_ms = measure_lag_with_late_shards_ms();
-    assert!(lag_ms <= ANSWER_DELAY_MS, "known issue: lag_ms={lag_ms}");
+    assert!(lag_ms <= ANSWER_DELAY_MS, "lag_ms={lag_ms}");
 }

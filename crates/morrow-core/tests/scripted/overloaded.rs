@@ -96,8 +96,7 @@ fn pause_during_a_job_does_not_count_as_a_lasting_overload() {
 
 /// The paths are short, so a longer queue only delays the receipts of an overload.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_slow_processors_do_not_lengthen_the_submission_queue() {
+fn slow_processors_do_not_lengthen_the_submission_queue() {
     let get_queue_limit = |cluster: &Cluster| cluster.get_status(0).credit.max_queued_bytes;
     let mut cluster = Cluster::start_all(4);
     wait_for_blocks(&mut cluster, 3);
@@ -108,6 +107,6 @@ fn known_issue_slow_processors_do_not_lengthen_the_submission_queue() {
     let byte_count = get_queue_limit(&cluster);
     assert!(
         byte_count <= base_bytes * 5 / 4,
-        "known issue: byte_count={byte_count} base_bytes={base_bytes}"
+        "byte_count={byte_count} base_bytes={base_bytes}"
     );
 }
