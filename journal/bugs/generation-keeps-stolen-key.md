@@ -4,7 +4,9 @@ A model that tested the operator's tools found it. All members had made a fresh 
 
 **Cause.** `recover approve` needed only some share of the generation's key, and never read `offline-change.json`.
 
-**Fix.** While that file applies, `approve` and `install` refuse a generation whose key is not later than the configuration that the member is replacing. Deleting the file cancels that, as before.
+**Fix.** While that file applies, `approve` and `install` refuse a generation unless its key uses a card that the member has written offline, which that file lists. Deleting the file cancels that, as before.
 A line in the description would not do, because the proposer can be the thief, and nothing gave the admins a key to compare.
 
-**Test.** `generation_does_not_keep_a_key_that_the_member_is_replacing`.
+My first fix required only a key of a later epoch. A model that attacked it passed the key of a prepared online refresh, whose shares a thief of the key directories has too.
+
+**Tests.** `generation_does_not_keep_a_key_that_the_member_is_replacing` and `key_of_a_pending_online_change_does_not_count_as_the_offline_one`.

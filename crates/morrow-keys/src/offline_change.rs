@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, PublicShare};
 use morrow_types::{Configuration, Genesis, read_text_file};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct OfflineChange {
     pub generation: Digest,
     /// The configuration that the change replaces.
     pub parent: Arc<Configuration>,
+    /// The encryption keys of the cards that the member has written since. No earlier theft has their secrets.
+    pub cards: Vec<PublicShare>,
 }
 
 impl OfflineChange {

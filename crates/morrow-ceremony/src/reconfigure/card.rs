@@ -129,7 +129,8 @@ impl<'a> CardDraft<'a> {
     pub fn store_secrets(self) -> Result<ChangeCard> {
         self.store.reserve_directory()?;
         if let Some(parent) = self.offline_parent {
-            self.store.record_offline_change(parent)?;
+            self.store
+                .record_offline_change(parent, self.card.to_member_cards()?.current)?;
         }
         if let (None, Some(nodes)) = (self.card.member, self.nodes) {
             save_node_list(self.store, nodes)?;

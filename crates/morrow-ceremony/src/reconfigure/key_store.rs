@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
-use morrow_crypto::Digest;
+use morrow_crypto::{Digest, PublicShare};
 use morrow_dkg::{ProposedChange, Roster};
 use morrow_keys::{
     KeyDirectory, MemberKeys, OfflineChange, StoredIdentity, get_share_label, list_card_files,
@@ -210,10 +210,20 @@ impl KeyStore {
         self.keys.mark_genesis_share(&self.key_directory)
     }
 
-    /// Records that the member replaces the group key of `parent` without the network.
-    pub(super) fn record_offline_change(&self, parent: Arc<Configuration>) -> Result<()> {
+    /// Records that the member replaces the group key of `parent` without the network, with `card`.
+    pub(super) fn record_offline_change(
+        &self,
+        parent: Arc<Configuration>,
+        card: PublicShare,
+    ) -> Result<()> {
         let generation = self.genesis.to_network().generation;
-        let text = format_json(&OfflineChange { generation, parent })?;
+        let earlier = OfflineChange::load(&self.key_directory, &self.genesis)?;
+        let cards = Vec::from_iter(earlier.into_iter().flat_map(|it| it.cards).chain([card]));
+        let text = format_json(&OfflineChange {
+            generation,
+            parent,
+            cards,
+        })?;
         replace_file(&self.directory, OfflineChange::FILE_NAME, text.as_bytes())
     }
 

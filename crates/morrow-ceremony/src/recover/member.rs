@@ -316,17 +316,17 @@ impl RecoveringMember {
         Ok(abandoned)
     }
 
-    /// Fails if the member has begun to replace its group key, and `generation` has no later one.
+    /// Fails if the member has begun to replace its group key, and that of `generation` uses none
+    /// of its offline cards. The key of a pending online change may be stolen too.
     /// An offline change has no `ready`, so this also checks the clients that a removal would refuse.
     fn check_offline_change(&self, generation: &Generation) -> Result<()> {
         let (directory, genesis) = (self.store.config.to_key_directory(), &self.store.genesis);
-        if let Some(OfflineChange { parent, .. }) = OfflineChange::load(&directory, genesis)?
+        if let Some(OfflineChange { cards, .. }) = OfflineChange::load(&directory, genesis)?
             && genesis.get_latest_generation() != Some(generation)
         {
-            let key_epoch =
-                (generation.configuration.change.key.as_ref()).map_or(0, |it| it.first_epoch);
+            let own_cards = generation.configuration.change.find_cards(self.id);
             ensure!(
-                key_epoch > parent.change.epoch,
+                own_cards.is_some_and(|it| cards.contains(&it.current)),
                 "the generation keeps a group key that this member is replacing, and that may be stolen; propose again with --configuration and the file that `morrow reconfigure finish` wrote. To keep that key, delete {}",
                 OfflineChange::get_path(&directory).display()
             );

@@ -306,6 +306,18 @@ fn generation_does_not_keep_a_key_that_the_member_is_replacing() {
 }
 
 #[test]
+fn key_of_a_pending_online_change_does_not_count_as_the_offline_one() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.stop_founders(Signal::TERM);
+    network.run_script("cp validator-0/epochs/*/configuration.json pending.json");
+    network.prepare_at_common_height(0..4);
+    network.read_output("reconfigure card --offline --genesis genesis.json --output card.json --config validator-0/config.toml");
+    let id = network.propose_generation("--configuration pending.json");
+    network.assert_step_failure(&format!("approve --id {id}"), 0, "may be stolen");
+}
+
+#[test]
 fn offline_removal_is_not_approved_while_a_client_has_no_member() {
     let (network, _) = create_approved_network();
     network.read_output("reconfigure card --offline --genesis genesis.json --output card.json --config validator-0/config.toml");
@@ -317,9 +329,11 @@ fn offline_removal_is_not_approved_while_a_client_has_no_member() {
             client_members: Default::default(),
         })
     });
+    let card = network.read_json_file("validator-0/offline-change.json")["cards"][0].take();
     let (_, id) = network.forge_proposal(|generation| {
+        let cards = [serde_json::json!({ "current": card, "next": card })];
         let change = &mut generation["configuration"]["change"];
-        change["key"] = serde_json::json!({ "first_epoch": 1, "quorum": 3, "cards": [] });
+        change["key"] = serde_json::json!({ "first_epoch": 1, "quorum": 3, "cards": cards });
         change["members"].as_array_mut().unwrap().pop();
     });
     network.assert_step_failure(&format!("approve --id {id}"), 0, "api.tls.client_members");
