@@ -20,10 +20,13 @@ Models noted these while they tested releases 0.4.0 to 0.5.1.
 | A second successor with an earlier cutover is never announced. | [old-release-pays-past-cutover](bugs/old-release-pays-past-cutover.md) |
 | A copy that `cp` restores in place, or one of release 0.5.0, does not wait. | [copied-state-pays-file-twice](bugs/copied-state-pays-file-twice.md) |
 | A gateway does not fetch the earlier receipts of its predecessors. | [predecessor-receipts-are-not-fetched](bugs/predecessor-receipts-are-not-fetched.md) |
-| A conversion after a restore sets aside the write-ahead log of release 0.3.0. | [downgrade-loses-write-ahead-log](bugs/downgrade-loses-write-ahead-log.md) |
 | An old kill blocks `--skip-pruned` after a generation. | [old-kill-blocks-skip-after-generation](bugs/old-kill-blocks-skip-after-generation.md) |
 | The manual's backup command works only once. | It now replaces the previous backup. |
 | An idle master key needs `--skip-pruned` more than once. | The manual was wrong. |
+
+## Real, and open
+
+A conversion after a restore [sets aside](bugs/downgrade-loses-write-ahead-log.md) the write-ahead log of release 0.3.0.
 
 ## Refuted
 

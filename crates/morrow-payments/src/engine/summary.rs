@@ -27,7 +27,7 @@ pub const HAS_LOST_BLOCKS: u32 = 4;
 pub const IS_TIMESTAMP_HEIGHT_ASSUMED: u32 = 8;
 /// The file's gateway stores no receipts, so it needs none of another copy's payments either.
 pub const OMITS_RECEIPTS: u32 = 16;
-/// Release 0.5.0 has read the log, and may have kept no trace of an announcement.
+/// An earlier release has read the log, and may have kept no trace of an announcement.
 pub const MAY_LACK_ANNOUNCEMENT: u32 = 32;
 /// A generation has withdrawn blocks from the key's cutover on. The successor's ids from those can become
 /// valid again, so the key stays retired also while block time is before the cutover.

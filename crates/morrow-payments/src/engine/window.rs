@@ -29,12 +29,10 @@ impl Engine {
     }
 
     /// Only a service sets a window, so a file that has had none, as after a rebuild, may lack that of its key.
+    /// Before the cutover, the successor's window does not concern the key's own service.
     fn may_have_window(&self) -> bool {
-        (self
-            .summary
-            .reference_window_ms
-            .or(self.summary.successor_window_ms))
-        .is_some()
+        self.get_reference_window_ms().is_some()
+            || (self.summary.successor_window_ms.is_some() && self.service.is_none())
             || !(self.get_network(self.network_number)).has_flag(STORES_RECEIPTS | OMITS_RECEIPTS)
     }
 

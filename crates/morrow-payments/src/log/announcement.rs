@@ -4,19 +4,22 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
 use morrow_client::{Client, Outcome, SenderHistory};
 use morrow_crypto::PublicKey;
 use morrow_types::{Height, Receipt, Transfer, TransferFields};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::pruning::{IndexReports, query_sender_indexes};
+use super::pruning::{ADVICE, IndexReport, query_sender_indexes};
 use super::{LogReader, Progress};
 use crate::decision::Attempt;
 use crate::engine::summary::MAY_LACK_ANNOUNCEMENT;
 use crate::{Order, StateFile, Timestamp};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long the other nodes are awaited once enough have reported no announcement.
+const REPORT_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -36,29 +39,48 @@ pub async fn check_skipped_announcement(
     if heights.is_empty() || state_file.query(|it| Ok(it.has_successor())).await? {
         return Ok(());
     }
-    let reports = query_sender_indexes(client, state_file.account.announcer, heights).await;
-    check_holder_count(state_file, &reports, 1).context("no block was skipped")?;
-    reports.result
+    let queries = query_sender_indexes(client, state_file.account.announcer, heights);
+    let results: Vec<_> = queries.collect().await;
+    for &report in results.iter().flatten() {
+        check_report(state_file, report).context("no block was skipped")?;
+    }
+    (results.into_iter()).try_for_each(|it| it.map(drop).context(ADVICE))
 }
 
-/// Fails if an earlier release has passed an announcement without storing it in `state_file`.
+/// Fails if an earlier release has passed an announcement without storing it in `state_file`, or while too few
+/// nodes rule that out.
 pub async fn check_passed_announcement(client: &Client, state_file: &StateFile) -> Result<()> {
     let job = state_file.query(|it| Ok(it.get_unchecked_announcement_end()));
     let Some(end) = job.await? else {
         return Ok(());
     };
-    let announcer = state_file.account.announcer;
+    let (announcer, quorum) = (state_file.account.announcer, client.get_network().quorum);
+    let node_count = client.get_connectors().count();
+    // This comes first, so that hostile members cannot stop a key that is not replaced.
     let history = client.check_sender_history(announcer, None, Height(1)..end);
-    if !matches!(history.await, Ok(SenderHistory::Confirmed)) {
-        let reports = query_sender_indexes(client, announcer, end..end).await;
-        // Hostile members of a full list must not stop a key that is not replaced.
-        let network = client.get_network();
-        let min_count = match client.get_connectors().count() >= network.quorum {
-            true => network.get_honest_threshold(),
-            false => 1,
-        };
-        check_holder_count(state_file, &reports, min_count)?;
-        if reports.result.is_err() {
+    if node_count < quorum || !matches!(history.await, Ok(SenderHistory::Confirmed)) {
+        let (mut queries, mut reports) = (
+            query_sender_indexes(client, announcer, end..end),
+            Vec::new(),
+        );
+        let mut grace_end = None;
+        while let Some(result) = match grace_end {
+            Some(end) => timeout_at(end, queries.next()).await.unwrap_or(None),
+            None => queries.next().await,
+        } {
+            if let Ok(report) = result {
+                check_report(state_file, report)?;
+                reports.push(report.1);
+            }
+            if has_enough_reports(&reports, node_count, quorum) {
+                grace_end.get_or_insert(Instant::now() + REPORT_GRACE);
+            }
+        }
+        ensure!(
+            grace_end.is_some(),
+            "the state file of an earlier release must first ask whether its key has been replaced, but too few listed nodes answer and have caught up"
+        );
+        if reports != vec![IndexReport::Idle; node_count] {
             return Ok(());
         }
     }
@@ -69,17 +91,23 @@ pub async fn check_passed_announcement(client: &Client, state_file: &StateFile) 
     job.await
 }
 
-fn check_holder_count(
-    state_file: &StateFile,
-    reports: &IndexReports,
-    min_count: usize,
-) -> Result<(), UnreadAnnouncement> {
-    reports.holders.get(min_count - 1).map_or(Ok(()), |node| {
-        Err(UnreadAnnouncement {
-            node_url: node.get_url().to_owned(),
+/// Returns whether `reports`, of which none has a transfer, permit payments until the next start. A list that
+/// is shorter than a quorum proves nothing in any case, so one of its nodes can answer for it.
+fn has_enough_reports(reports: &[IndexReport], node_count: usize, quorum: usize) -> bool {
+    let current = reports.iter().filter(|it| **it != IndexReport::Behind);
+    current.count() >= node_count.min(quorum)
+        || (node_count < quorum && reports.contains(&IndexReport::Idle))
+}
+
+fn check_report(state_file: &StateFile, (url, report): (&str, IndexReport)) -> Result<()> {
+    ensure!(
+        report != IndexReport::HasTransfer,
+        UnreadAnnouncement {
+            node_url: url.to_owned(),
             key: state_file.get_sender(),
-        })
-    })
+        }
+    );
+    Ok(())
 }
 
 impl LogReader {
@@ -176,5 +204,28 @@ impl LogReader {
             Ok(())
         });
         job.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use IndexReport::{Behind, Idle, Incomplete};
+
+    use super::*;
+
+    #[test]
+    fn silent_or_lagging_nodes_do_not_show_that_a_key_is_not_replaced() {
+        for (reports, node_count, expected) in [
+            (&[][..], 1, false),
+            (&[Behind], 1, false),
+            (&[Idle], 4, false),
+            (&[Idle, Behind, Behind], 4, false),
+            (&[Incomplete], 2, false),
+            (&[Incomplete], 1, true),
+            (&[Incomplete; 3], 4, true),
+            (&[Idle], 2, true),
+        ] {
+            assert_eq!(has_enough_reports(reports, node_count, 3), expected);
+        }
     }
 }

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use morrow_client::{Client, Connector};
 use morrow_crypto::PublicKey;
@@ -14,7 +13,7 @@ use tokio::time::timeout;
 
 const GAP_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const INDEX_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
-const ADVICE: &str = "no block was skipped, because a listed node may still have it. Run the same command again, or remove a node that is gone for good from the list";
+pub const ADVICE: &str = "no block was skipped, because a listed node may still have it. Run the same command again, or remove a node that is gone for good from the list";
 
 /// What a node reports about its blocks from some height on.
 struct Retention<'a> {
@@ -50,45 +49,68 @@ pub async fn find_first_height(client: &Client, next_height: Height) -> Result<H
     Ok(header.await.context(ADVICE)?.height)
 }
 
-/// What the listed nodes' sender indexes say about one sender.
-pub struct IndexReports<'a> {
-    /// The nodes that have a transfer of it.
-    pub holders: Vec<&'a Connector>,
-    /// The failure of a node that has not answered.
-    pub result: Result<()>,
+/// What one node's sender index says about a sender.
+#[derive(Clone, Copy, PartialEq)]
+pub enum IndexReport {
+    HasTransfer,
+    Idle,
+    /// It has no transfer, but lacks some of the heights for good.
+    Incomplete,
+    /// The same, while it catches up or fetches history.
+    Behind,
 }
 
 /// Asks every listed node for a transfer of `sender` in or before `heights`, which may be pruned.
-pub async fn query_sender_indexes(
+pub fn query_sender_indexes(
     client: &Client,
     sender: PublicKey,
     heights: Range<Height>,
-) -> IndexReports<'_> {
-    let query_index = async |connector| {
-        // The index may lack the first heights of the log.
-        for start in [Height(1), heights.start] {
-            // A node refuses alike if it has a pruned transfer and if it lacks the index. An unused sender
-            // tells the two apart.
-            let unused = PublicKey(rand::random());
-            let end = Connector::find_idle_end(connector, unused, start..heights.end).await?;
-            if connector.find_idle_end(sender, start..end).await? < end {
-                return Ok(Some(connector));
-            }
+) -> impl Stream<Item = Result<(&str, IndexReport)>> + Unpin {
+    let queries = FuturesUnordered::new();
+    for connector in client.get_connectors() {
+        let query = timeout(
+            INDEX_QUERY_TIMEOUT,
+            query_index(connector, sender, heights.clone()),
+        );
+        let url = connector.get_url();
+        queries.push(async move {
+            Ok((
+                url,
+                query
+                    .await
+                    .with_context(|| format!("{url} has not answered"))??,
+            ))
+        });
+    }
+    queries
+}
+
+async fn query_index(
+    connector: &Connector,
+    sender: PublicKey,
+    heights: Range<Height>,
+) -> Result<IndexReport> {
+    let status = connector.get_status().await?;
+    // The index may lack the first heights of the log.
+    for start in [Height(1), heights.start] {
+        // A node refuses alike if it has a pruned transfer and if it lacks the index. An unused sender
+        // tells the two apart.
+        let unused = PublicKey(rand::random());
+        let end = connector.find_idle_end(unused, start..heights.end).await?;
+        if connector.find_idle_end(sender, start..end).await? < end {
+            return Ok(IndexReport::HasTransfer);
         }
-        anyhow::Ok(None)
-    };
-    let mut reports = IndexReports {
-        holders: Vec::new(),
-        result: Ok(()),
-    };
-    let queries = (client.get_connectors()).map(|it| timeout(INDEX_QUERY_TIMEOUT, query_index(it)));
-    for result in join_all(queries).await {
-        match result.map_err(anyhow::Error::from).flatten() {
-            Ok(holder) => reports.holders.extend(holder),
-            Err(error) => reports.result = Err(error.context(ADVICE)),
+        if (start, end) == (Height(1), heights.end) {
+            return Ok(IndexReport::Idle);
         }
     }
-    reports
+    let is_behind =
+        status.missing_block_count > 0 || Height(status.durable_height) < heights.end.minus(1);
+    Ok(if is_behind {
+        IndexReport::Behind
+    } else {
+        IndexReport::Incomplete
+    })
 }
 
 /// Succeeds if some node answers, and none that does stores `height`. Returns whether all have answered.

@@ -678,6 +678,15 @@ fn predecessor_without_a_window_takes_that_of_its_successor_at_the_cutover() {
     });
     scenario.advance_time(30 * MINUTE_MS);
     scenario.assert_reuse_conflict(&scenario.create_request("rent"));
+    let repeat = scenario.create_request("rent");
+    let decision = scenario.run_job(|engine| {
+        engine.set_service_id(1);
+        decide_order(engine, &repeat).unwrap()
+    });
+    assert!(
+        matches!(decision, Decision::Paid(_)),
+        "the key's own gateway has no window"
+    );
     // The key's own requests need no creation time.
     scenario.pay_order(&create_order("other"));
     scenario.advance_time(40 * MINUTE_MS);

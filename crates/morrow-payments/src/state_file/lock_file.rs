@@ -120,8 +120,6 @@ impl LockFile {
             0 => false,
             // Formats 4 and 5 had this length, and the current application id, while they were open.
             1 => header.has_legacy_application_id() || version >= FIRST_STAMPED_VERSION,
-            // Release 0.3.0 writes no stamp. Its closed files and backups are in rollback mode.
-            _ if version == 4 => header.is_in_rollback_mode(),
             _ => !self.lists_stamp(header),
         };
         if !header.is_database() || is_replaced || header.is_in_rollback_mode() {

@@ -16,7 +16,9 @@ use super::{ROWS_PER_WRITE, restore_spelling, write_changes};
 use crate::Reference;
 use crate::account::Account;
 use crate::engine::errors::{Damaged, check_sender, create_damage_error};
-use crate::engine::summary::{Anchors, IS_TIMESTAMP_HEIGHT_ASSUMED, NetworkState, Summary};
+use crate::engine::summary::{
+    Anchors, IS_TIMESTAMP_HEIGHT_ASSUMED, MAY_LACK_ANNOUNCEMENT, NetworkState, Summary,
+};
 use crate::engine::{CompetingAttempt, Engine, Entry};
 use crate::id::Tag;
 use crate::state_file::file::create_tables;
@@ -110,6 +112,15 @@ pub fn migrate_in_place(
     )?;
 
     let mut engine = load_engine(account.clone(), reader)?;
+    for network in &mut engine.summary.networks {
+        // Format 4 has no trace of a skip.
+        let trusted_height = if version == 4 {
+            network.next_height
+        } else {
+            network.anchors.trusted_height
+        };
+        network.set_flag(MAY_LACK_ANNOUNCEMENT, trusted_height > Height(1));
+    }
     for (index, (row_id, tag)) in old_rows.into_iter().enumerate() {
         let is_current = |entry: &Entry| {
             entry.tag == tag

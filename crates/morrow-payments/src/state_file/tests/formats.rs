@@ -196,12 +196,10 @@ fn conversion_records_until_when_a_second_payment_may_be_missing() {
 }
 
 #[test]
-fn conversion_asks_for_the_announcements_that_release_0_5_0_may_have_passed() {
-    let fixture = Fixture::load(6);
-    fixture.run_transaction(|engine| {
-        // Release 0.5.0 has read no more than this since its last skip or generation.
-        assert!(engine.get_cursor().anchors.trusted_height > Height(1));
-        let next_height = engine.get_cursor().next_height;
-        assert_eq!(engine.get_unchecked_announcement_end(), Some(next_height));
-    });
+fn conversion_asks_for_the_announcements_that_a_skip_may_have_passed() {
+    // The file of format 6 trusts the blocks before a generation, as it would after a skip.
+    for (version, expected) in [(4, true), (5, false), (6, true)] {
+        let end = Fixture::load(version).run_transaction(|it| it.get_unchecked_announcement_end());
+        assert_eq!(end.is_some(), expected, "version={version}");
+    }
 }
