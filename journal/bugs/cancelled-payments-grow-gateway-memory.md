@@ -21,4 +21,4 @@ Attempts can pass the limit until the gateway detects the outage: about 7 s for 
 
 ## Test
 
-`attempts_of_cancelled_runs_limit_new_references_but_not_repeats`.
+`attempts_of_cancelled_runs_limit_new_references_but_not_repeats`, and `two_million_attempts_shed_new_references_without_an_outage` for the limit at other times.

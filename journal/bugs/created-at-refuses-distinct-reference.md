@@ -20,6 +20,7 @@ A later request still conflicts, and the manual says so. A gateway without a win
 
 A second attempt found no safe id for it. A copy that has forgotten the first spelling must sign the shared id, and a request without a creation time must sign the spelling's own, as release 0.5.0 does.
 Either choice therefore races with one of them, and turns a conflict into a double payment. Trusting the state file's own window fails while two gateways change theirs. Without a window, a request that omits `created_at` is paid.
+No fix is left to try while a copy of release 0.5.0 can run.
 
 ## Test
 
