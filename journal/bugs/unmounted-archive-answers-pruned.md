@@ -6,7 +6,7 @@
 
 **Cause.** A missing or altered `coverage` looks like a new archive, and only the memory of a run knew otherwise.
 
-**Fix.** The file `archived-heights` in the data directory keeps the covered heights, with the URL and the generations. No answer calls them pruned. A read that finds nothing in a directory also asks the mount guard, which covers a wiped node.
+**Fix.** The file `archived-heights` in the data directory keeps the covered heights, with their generations. No answer calls them pruned, also at another URL: a first version exempted that, and a model showed a mistyped one answering `pruned`. A read that finds nothing in a directory also asks the mount guard, which covers a wiped node.
 
 **Rejected.** Adding those heights to the coverage would mark them as damaged. The node would write that to the empty store, which `recover prepare` then accepts, and would read the whole archive again once the right store returns.
 

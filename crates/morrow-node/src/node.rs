@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use morrow_core::ManagerSetup;
+use morrow_recovery::RecoveryError;
 use morrow_service::dependencies::{Unavailable, retry_while_unavailable};
 use morrow_service::signals::ReloadSignal;
 use morrow_service::sockets::bind_listener;
@@ -112,7 +113,11 @@ async fn open_resources(
 ) -> Result<(Listeners, DirectoryGuard, Opened, Option<OpenArchive>)> {
     // The lock is taken first, so that a second start of one validator names the directory.
     let directory = setup.config.data_directory.clone();
-    let disk = Arc::new(spawn_blocking(|| FileDisk::open(directory)).await??);
+    let disk = Arc::new(
+        spawn_blocking(|| FileDisk::open(directory))
+            .await??
+            .with_readable_votes(),
+    );
     let listeners = retry_while_unavailable(async || Listeners::bind(&setup.config)).await?;
     let archive = retry_while_unavailable(async || {
         let (setup, config) = (setup.clone(), setup.config.archive.clone());
@@ -138,7 +143,11 @@ async fn open_resources(
 
 /// Makes a start wait for a file that shows which votes it has cast.
 fn mark_unreadable_votes(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref() {
+    let storage_error = match error.downcast_ref() {
+        Some(RecoveryError::Storage(cause)) => Some(cause),
+        _ => error.downcast_ref(),
+    };
+    match storage_error {
         Some(StorageError::ReadFailed { file, cause, .. })
             if file.starts_with("vote") || file.starts_with("directory-id") =>
         {

@@ -67,6 +67,10 @@ impl Directory {
         }
     }
 
+    pub fn requires_readable_votes(&self) -> bool {
+        self.disk.requires_readable_votes()
+    }
+
     /// Returns the same directory on a [`StrictDisk`].
     pub fn to_strict(&self) -> Self {
         let disk = StrictDisk(self.disk.clone());

@@ -185,7 +185,7 @@ impl DirectoryIds {
     /// A log that is behind has been voided, and must not be voided again after its recovery. One that
     /// is ahead can have a vote whose serial a crash has kept from the id directory.
     pub fn align_serials(&self, log: &mut VoteLog) -> Result<u64> {
-        let log_serial = read_log_serial(&self.data.directory)?;
+        let log_serial = log.get_serial()?;
         let min_serial = self.vote_serial.read_min_serial()?;
         let serial = log_serial.max(min_serial.unwrap_or(0));
         if log_serial < serial {

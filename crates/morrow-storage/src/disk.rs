@@ -38,6 +38,10 @@ pub trait Disk: Send + Sync {
     fn is_strict(&self) -> bool {
         false
     }
+    /// Like [`Self::is_strict`], for a vote log that is not marked as lost.
+    fn requires_readable_votes(&self) -> bool {
+        false
+    }
 }
 
 /// An open file. A change is durable only after [`DiskFile::sync`].
@@ -99,5 +103,9 @@ impl<T: Disk + ?Sized> Disk for Arc<T> {
 
     fn is_strict(&self) -> bool {
         T::is_strict(self)
+    }
+
+    fn requires_readable_votes(&self) -> bool {
+        T::requires_readable_votes(self)
     }
 }

@@ -120,6 +120,10 @@ impl<T> Poisonable<T> {
         Self(Some(writer))
     }
 
+    pub fn get_writer(&self) -> Result<&T> {
+        self.0.as_ref().ok_or(StorageError::Poisoned)
+    }
+
     pub fn run(&mut self, operation: impl FnOnce(&mut T) -> Result<()>) -> Result<()> {
         let result = operation(self.0.as_mut().ok_or(StorageError::Poisoned)?);
         if result.is_err() {

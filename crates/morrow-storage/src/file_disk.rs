@@ -26,6 +26,7 @@ pub struct FileDisk {
     /// The lock is on the directory itself, so there is no lock file to delete by mistake.
     directory: File,
     access: Access,
+    requires_readable_votes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,6 +63,7 @@ impl FileDisk {
         Ok(Self {
             directory,
             access: Access::ReadOnly,
+            requires_readable_votes: false,
         })
     }
 
@@ -79,6 +81,12 @@ impl FileDisk {
             access: Access::Update,
             ..Self::open_read_only(path)?
         })
+    }
+
+    /// Sets [`Disk::requires_readable_votes`], as a validator does.
+    pub fn with_readable_votes(mut self) -> Self {
+        self.requires_readable_votes = true;
+        self
     }
 
     fn get_writable_directory(&self) -> io::Result<&File> {
@@ -119,6 +127,10 @@ pub fn create_directory(path: &Path, mode: u32) -> Result<()> {
 }
 
 impl Disk for FileDisk {
+    fn requires_readable_votes(&self) -> bool {
+        self.requires_readable_votes
+    }
+
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
         let flags = match self.access {
             Access::ReadOnly | Access::Shared => OFlags::RDONLY,

@@ -105,10 +105,7 @@ fn open_directory(
     is_quota_full: bool,
 ) -> Result<Opened> {
     // These reads precede all writes, so a directory of another owner or version stays unchanged.
-    let stored_log = match options.requires_readable_votes {
-        true => read_vote_log(&directory.to_strict())?,
-        false => read_vote_log(&directory)?,
-    };
+    let stored_log = read_vote_log(&directory)?;
     let mut log = stored_log.clone();
     log.retain(|it| !(options.ignores_vote_floor && matches!(it, LogRecord::VoteFloor(_))));
     let evidence = Contents::<Evidence>::read(&directory)?;

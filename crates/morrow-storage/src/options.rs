@@ -38,8 +38,6 @@ pub struct Options {
     pub vote_log_bytes: u32,
     /// Omits the `VoteFloor` from the restored records, as for a lost log, but keeps it in the file.
     pub ignores_vote_floor: bool,
-    /// Fails the start if the vote log is unreadable, instead of replacing it as a lost one.
-    pub requires_readable_votes: bool,
     /// The limit on the block heads and transfers that readers cache.
     pub cache_bytes: usize,
     /// Whether the driver runs a [`crate::SenderIndexer`]. Retention then prunes only indexed blocks.
@@ -79,7 +77,6 @@ impl Default for Options {
             start_check_file_count: u32::MAX,
             vote_log_bytes: 2 << 20,
             ignores_vote_floor: false,
-            requires_readable_votes: false,
             cache_bytes: 16 << 20,
             has_sender_indexer: false,
             has_salvage: false,

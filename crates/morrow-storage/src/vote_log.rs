@@ -136,6 +136,11 @@ impl VoteLog {
         })
     }
 
+    /// Returns the last appended serial, or 0.
+    pub(crate) fn get_serial(&self) -> Result<u64> {
+        Ok(self.0.get_writer()?.serial)
+    }
+
     /// Makes all appended records durable, with one sync of the file.
     pub fn sync(&mut self) -> Result<()> {
         self.0.run(|writer| writer.file.sync())
@@ -246,8 +251,18 @@ fn is_vote_floor(record: &LogRecord) -> bool {
     matches!(record, LogRecord::VoteFloor(_))
 }
 
+/// Every step of a start can replace the log with what it has read, which must not be the result of a
+/// read error. See [`Disk::requires_readable_votes`].
+fn select_strictness(directory: &Directory) -> Result<Directory> {
+    match directory.requires_readable_votes() && directory.open_file(LOST_MARKER_NAME)?.is_none() {
+        true => Ok(directory.to_strict()),
+        false => Ok(directory.clone()),
+    }
+}
+
 /// Returns the last serial in the log, or 0 if it has none.
 pub(crate) fn read_log_serial(directory: &Directory) -> Result<u64> {
+    let directory = &select_strictness(directory)?;
     let Some(file) = directory.open_file(VOTE_LOG_NAME)? else {
         return Ok(0);
     };
@@ -262,6 +277,7 @@ pub(crate) fn read_log_serial(directory: &Directory) -> Result<u64> {
 /// Returns the unpruned records. They include no `VoteFloor` and no nonce
 /// if the file is missing, damaged, a copy, or marked as lost.
 pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
+    let directory = &select_strictness(directory)?;
     let Some(file) = directory.open_file(VOTE_LOG_NAME)? else {
         return Ok(Vec::new());
     };

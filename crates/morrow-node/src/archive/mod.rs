@@ -83,7 +83,7 @@ impl OpenArchive {
         }
         let store = RemoteStore::new(&config.url)?.with_mount_guard(guard);
         let mut opened = Self::from_store(store, config, genesis, sealing)?;
-        let record = UploadRecord::load(data_directory, &config.url, &opened.archive);
+        let record = UploadRecord::load(data_directory, &opened.archive);
         opened.upload_record = Some(record);
         Ok(opened)
     }

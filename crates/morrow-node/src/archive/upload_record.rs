@@ -13,13 +13,10 @@ use morrow_archive::Archive;
 use morrow_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::ArchiveUrl;
-
 const FILE_NAME: &str = "archived-heights";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Contents {
-    url: ArchiveUrl,
     /// See [`Archive::list_expected_heights`].
     heights: Vec<(Digest, Range<u64>)>,
 }
@@ -27,27 +24,25 @@ struct Contents {
 #[derive(Clone)]
 pub(super) struct UploadRecord {
     pub path: PathBuf,
-    url: ArchiveUrl,
     stored: Option<Contents>,
 }
 
 impl UploadRecord {
-    /// Gives `archive` the recorded heights, unless they are of another `url`.
-    pub fn load(data_directory: &Path, url: &ArchiveUrl, archive: &Archive) -> Self {
+    /// Gives `archive` the recorded heights, whatever its URL, because a new one may be mistyped.
+    pub fn load(data_directory: &Path, archive: &Archive) -> Self {
         let path = data_directory.join(FILE_NAME);
         let result = fs::read(&path).and_then(|it| Ok(serde_json::from_slice::<Contents>(&it)?));
         if let Some(error) = (result.as_ref().err()).filter(|it| it.kind() != ErrorKind::NotFound) {
             tracing::warn!(%error, "cannot read {}", path.display());
         }
         let stored = result.ok();
-        if let Some(contents) = stored.as_ref().filter(|it| it.url == *url) {
+        if let Some(contents) = &stored {
             archive.add_expected_heights(&contents.heights);
         }
-        let url = url.clone();
-        Self { path, url, stored }
+        Self { path, stored }
     }
 
-    /// Returns whether this directory has had an archive with objects, at any URL.
+    /// Returns whether this directory has had an archive with objects.
     pub fn has_uploads(&self) -> bool {
         self.stored.is_some()
     }
@@ -56,7 +51,6 @@ impl UploadRecord {
     /// deletes a block.
     pub fn save(&mut self, archive: &Archive) -> io::Result<()> {
         let contents = Contents {
-            url: self.url.clone(),
             heights: archive.list_expected_heights(),
         };
         if !contents.heights.is_empty() && self.stored.as_ref() != Some(&contents) {

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use morrow_crypto::Digest;
 use morrow_storage::{
-    Disk, FileDisk, Lookup, MemoryDisk, Options, StorageError, open, open_reader, read_evidence,
+    Disk, FileDisk, Lookup, MemoryDisk, Options, StorageError, UnopenedDirectory, VoteLog, open,
+    open_reader, read_evidence,
 };
 use morrow_types::{DataRecord, LogRecord, Network, ValidatorIndex};
 
@@ -178,4 +179,27 @@ fn read_during_writes(retention_ms: Option<u64>) {
     });
     let outside = open_reader(open_read_only(), &network).unwrap();
     check_block(&outside, chain.get_block(150)).unwrap();
+}
+
+#[test]
+fn no_step_of_a_start_takes_an_unreadable_vote_log_for_a_lost_one() {
+    let (root, network) = (tempfile::tempdir().unwrap(), create_network());
+    let disk = std::sync::Arc::new(FileDisk::open(root.path()).unwrap().with_readable_votes());
+    // A read at the start of that file gives EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", root.path().join("votes.log")).unwrap();
+    let directory = UnopenedDirectory::new(disk.clone(), &network, VALIDATOR);
+    let open_log = || open(disk.clone(), &network, VALIDATOR, Options::default()).map(drop);
+    for result in [
+        VoteLog::read_records(disk.clone(), &network).map(drop),
+        directory.read_vote_log().map(drop),
+        directory.replace_vote_log(Vec::new()),
+        open_log(),
+    ] {
+        assert!(
+            matches!(result, Err(StorageError::ReadFailed { .. })),
+            "{result:?}"
+        );
+    }
+    VoteLog::mark_lost(disk.clone()).unwrap();
+    open_log().unwrap();
 }

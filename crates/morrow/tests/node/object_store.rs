@@ -502,6 +502,8 @@ async fn start_beside_an_empty_store_denies_no_archived_block_and_begins_no_arch
     network.start_validators(0..1);
     assert_eq!(restart_with(&mut network, "true").await, busy);
     network.wait_for_log(0, "lacks blocks that it had before this start");
+    let script = r#"mkdir stor; sed -i 's,/store",/stor",' validator-0/config.toml"#;
+    assert_eq!(restart_with(&mut network, script).await, busy);
 
     let script = "rm validator-0/data/archived-heights";
     assert_eq!(restart_with(&mut network, script).await, Answer::Pruned);
