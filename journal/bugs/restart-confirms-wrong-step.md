@@ -8,13 +8,14 @@ That is two faults. The likelier one needs no wrong hardware clock: a shared tim
 
 **Fix.** A start subtracts a recorded lag above the step budget, if its clock is still at or beyond that block's network clock. It adds the lag back once its operator has confirmed the stepped time, or block time has passed its own by more than a hostile leader can cause. No message or format changes.
 
-**The other fault,** clocks that move ahead while a quorum is stopped, has [the same inputs as an outage](start-under-clocks-ahead.md). The new setting `max_outage_seconds` lets a network refuse both. It limits only the time that no monotonic clock has witnessed, so a long partition still ends unattended. At the step budget, nothing expires over 150 s early. **The default stays a day, so that case stays open by default.**
+**The other fault,** clocks that move ahead while a quorum is stopped, has [the same inputs as an outage](start-under-clocks-ahead.md). The new setting `max_outage_seconds` lets a network refuse both. It limits only the time that no monotonic clock has witnessed, so a long partition without a restart still ends unattended. At the step budget, nothing expires over 150 s early. **The default stays a day, so that case stays open by default.**
 
 | Option | Why not |
 |---|---|
 | A default of 150 s | Every outage of three minutes would need 101 operators, against the promise that blocks resume unaided. |
 | Believe a jump only if `adjtimex` reports a synchronized clock | The test machine, a virtual one without a time service, reported `STA_UNSYNC` and the maximum error, so such machines would never resume unaided. It misses a wrong source, and the unit's `ProtectClock` forbids the call. |
 | Store the boot id and the boot clock | It covers only a stop without a reboot during which the clock steps, and misdates receipts after a pause that the guest does not count. |
+| Also distrust a clock below the recorded step, which may only have shrunk | That is the usual remedy too: stop, correct the clocks, and start some minutes later. It would halt or misdate that, so the case counts as a start under clocks that are ahead. |
 | Make no block after a start during a step | One time source and one upgrade would stop payments. |
 
 No rule over a validator's own inputs is left to try: each one either believes a wrong start or halts a real outage. An authenticated time service would be a further input.

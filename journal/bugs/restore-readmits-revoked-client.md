@@ -16,6 +16,8 @@ Cost: synced writes in that directory, at most one a minute for each other membe
 Every machine then has the same bytes as in a network whose member never revoked the certificate. So the only fix refuses both: **a record from before the latest generation admits no client.** Its version shows that, because a version is at least the block time at which its epoch began.
 `member publish` does not carry such a record's certificates over without `--client`, and `member list` and the validators' logs name it.
 
+A model that attacked this showed that the validators still admitted the certificate during the recovery's steps, before the generation. So a validator that starts without its votes also admits no record's clients until it is ready, which takes a quorum that has kept its state.
+
 I first rejected that for its cost. But the manual already required the publication, a quorum has its admin keys at hand, and payers stop until they have reconciled anyway.
 
 | Option | Why not |
@@ -24,6 +26,6 @@ I first rejected that for its cost. But the manual already required the publicat
 | Still admit the clients at their own member's validator | One validator serves the whole log. |
 | Let `recover approve` sign the record again | It would sign the restored one. |
 
-Cost: after every generation, also one that loses nothing, a bank reaches only the validators that list it in `api.tls.clients`, until it has published. A network that has had a generation must publish before its upgrade.
+Cost: after every generation, also one that loses nothing, a bank reaches only the validators that list it in `api.tls.clients`, until it has published. The same holds at a restored validator until it is ready. A network that has had a generation must publish before its upgrade.
 
 Tests: `key_directory_keeps_the_latest_record_for_a_restored_data_directory`, and `revoked_client_does_not_return_with_backups_of_every_directory` on real processes, which replaces an expected failure.

@@ -9,9 +9,11 @@ A model that read the journal of release 0.5.0 noted it. It needs a generation t
 - `recover export-index` first indexes the gaps from the member's archive, and verifies each block. So one honest member with an archive supplies a true copy, and every such member is a holder again.
 - `recover approve` refuses the copies if their union hides a sender that the member's own index or archive has. Adding that member's copy resolves it.
 
+My first version checked and exported only the longest part of an index. A model that attacked it paid twice after one lost file. Every part and every unindexed block now counts.
+
 **Cost.** With `--sender-index`, `approve` reads the member's index, and both commands download every archived block that the index lacks.
 
-**Test.** `member_with_an_index_or_an_archive_approves_no_copy_that_omits_a_sender`, on real processes.
+**Test.** `member_with_an_index_or_an_archive_approves_no_copy_that_omits_a_sender`, on real processes, and `every_part_of_the_index_and_every_unindexed_block_refutes_a_false_copy`.
 
 ## What stays open, and why
 

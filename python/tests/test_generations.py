@@ -341,8 +341,9 @@ def test_client_stops_at_a_generation_whose_admins_were_replaced_offline(
     append_old_blocks(mock)
     client = mock.create_client(count)
     serve_log(mock, mock.validators, start_generation(mock.log, 1, []))
-    with pytest.raises(GenerationEndedError):
+    with pytest.raises(GenerationEndedError, match="have not signed") as error:
         client.check_generation()
+    assert error.value.kept_height is None
 
 
 def test_half_of_the_list_cannot_stop_a_live_client_without_approvals(mock: MockNetwork) -> None:

@@ -267,7 +267,8 @@ class GenerationCheck:
             ]
             wait(calls, _HANDOVER_TIMEOUT_S)
             if membership.is_ended_by(generation, is_reported=is_reported):
-                membership.stop_client(GenerationEndedError(generation.kept_height, generation.id))
+                height = generation.kept_height if membership.is_ended_by(generation) else None
+                membership.stop_client(GenerationEndedError(height, generation.id))
         return proto.GetStatusResponse()
 
     def _has_live_node(self) -> bool:

@@ -26,14 +26,24 @@ class StoppedError(MorrowError):
 
 
 class GenerationEndedError(StoppedError):
-    """A quorum of admins has withdrawn the blocks above `kept_height`."""
+    """A quorum of admins has withdrawn the blocks above `kept_height`.
 
-    def __init__(self, kept_height: int, next_generation: bytes) -> None:
+    That is `None` if only the nodes' reports show the generation, which proves no withdrawal.
+    """
+
+    def __init__(self, kept_height: int | None, next_generation: bytes) -> None:
         super().__init__(kept_height, next_generation)
         self.kept_height = kept_height
         self.next_generation = next_generation
 
     def __str__(self) -> str:
+        if self.kept_height is None:
+            return (
+                "the nodes report that the generation ended, and that generation "
+                f"{self.next_generation.hex()} follows, but the admins that this reader knows have "
+                "not signed that. Reverse nothing until the network's admins confirm that id. "
+                "Then run `morrow genesis update --accept-generation ID`, and start again"
+            )
         return (
             f"the generation ended at height {self.kept_height}: the network's admins have "
             f"withdrawn every later block, and started generation {self.next_generation.hex()}. "

@@ -148,8 +148,11 @@ impl RecoveringMember {
             .list_sender_index_gaps()?)
     }
 
-    /// Completes the member's sender index from its archive, copies it to `channel`, and returns that file's digest and heights.
-    pub fn export_sender_index(&self, channel: &RecoveryChannel) -> Result<(Digest, Range<u64>)> {
+    /// Completes the member's sender index from its archive, copies it to `channel`, and returns the digest and the heights of each part.
+    pub fn export_sender_index(
+        &self,
+        channel: &RecoveryChannel,
+    ) -> Result<Vec<(Digest, Range<u64>)>> {
         let (validator, mut archived) = (self.open_validator()?, Vec::<SenderIndexCopy>::new());
         self.visit_unindexed_blocks(&validator, |copy| {
             let separate = match archived.last_mut() {
@@ -160,17 +163,12 @@ impl RecoveringMember {
         })?;
         validator.get_reader().import_sender_index(&archived)?;
         drop(validator);
-        let copy = self.open_validator()?.get_reader().export_sender_index()?;
-        ensure!(
-            !copy.get_heights().is_empty(),
-            "member {} has no sender index",
-            self.id
-        );
+        let copies = self.open_validator()?.get_reader().export_sender_index()?;
+        ensure!(!copies.is_empty(), "member {} has no sender index", self.id);
         let parent = self.store.genesis.to_network().generation;
-        Ok((
-            channel.write_sender_index(parent, &copy)?,
-            copy.get_heights(),
-        ))
+        (copies.iter())
+            .map(|it| Ok((channel.write_sender_index(parent, it)?, it.get_heights())))
+            .collect()
     }
 
     /// Passes the index of each archived block in a gap of the member's sender index to `visit`.
@@ -216,7 +214,7 @@ impl RecoveringMember {
             })?;
         }
         omitted_height.map_or(Ok(()), |height| {
-            bail!("the listed copies of the sender index omit a sender of height {height}, which could then pay twice; run `morrow recover export-index` for this member, and propose again with its digest too")
+            bail!("the listed copies of the sender index omit a sender of height {height}, which could then pay twice; run `morrow recover export-index` for this member, and propose again with its digests too")
         })
     }
 

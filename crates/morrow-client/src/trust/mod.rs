@@ -122,16 +122,18 @@ impl TrustState {
             let _ = self.add_handover(handover);
         }
         let min_timestamp_ms = self.verifier.get_table().get_last_row().min_timestamp_ms;
-        let has_ended = generation.network == self.network.id
-            && generation.min_timestamp_ms > min_timestamp_ms
-            && (is_reported
-                || (self.get_current_epoch())
-                    .is_some_and(|it| signed.is_approved_by(&it.configuration)));
-        if has_ended {
+        if generation.network != self.network.id || generation.min_timestamp_ms <= min_timestamp_ms
+        {
+            return Ok(());
+        }
+        if (self.get_current_epoch()).is_some_and(|it| signed.is_approved_by(&it.configuration)) {
             return Err(StopCause::GenerationEnded {
                 kept_height: generation.get_kept_height(),
                 next_generation: generation.compute_id(),
             });
+        }
+        if is_reported {
+            return Err(StopCause::GenerationReported(generation.compute_id()));
         }
         Ok(())
     }

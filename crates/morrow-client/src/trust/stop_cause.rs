@@ -3,7 +3,7 @@
 use morrow_crypto::Digest;
 use morrow_types::Height;
 
-/// A proof that blocks which verify under the reader's genesis file may not be in the log.
+/// Evidence that blocks which verify under the reader's genesis file may not be in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StopCause {
     /// A quorum of admins has started another generation.
@@ -16,6 +16,12 @@ pub enum StopCause {
         /// The id of the next generation.
         next_generation: Digest,
     },
+    /// Too many nodes report the generation with this id, but the admins that the reader knows have
+    /// not approved it. It proves no withdrawal, so it has no height.
+    #[error(
+        "the nodes report that the generation ended, and that generation {0} follows, but the admins that this reader knows have not signed that. Reverse nothing until the network's admins confirm that id. Then run `morrow genesis update --accept-generation ID`, and start again"
+    )]
+    GenerationReported(Digest),
     /// The block at this height follows a recovery by a release before 0.5.0.
     #[error(
         "block {0} lists a recovery by an earlier release, whose abandoned blocks still verify. The network's admins must start a generation with `morrow recover`; then start again with its genesis file"

@@ -400,7 +400,8 @@ async fn follower_stops_at_a_generation_whose_admins_were_replaced_offline() {
     for node_count in [4, 1] {
         let mut mock = MockNetwork::start(&[Honest; 4]).await;
         append_transfers(&mock);
-        let (_, cause) = start_generation(&mock);
+        start_generation(&mock);
+        let cause = StopCause::GenerationReported(mock.log.lock().unwrap().network.generation);
         mock.log.lock().unwrap().genesis.generations[0]
             .approvals
             .clear();

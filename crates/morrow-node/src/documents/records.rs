@@ -23,6 +23,8 @@ pub struct RecordApplier {
     peer_addresses: PeerAddresses,
     /// See [`morrow_types::Genesis::get_min_client_record_version`].
     min_client_version: u64,
+    /// Whether the records may come from a backup, and no running network has replaced them yet.
+    withholds_clients: bool,
     records: BTreeMap<MemberId, AppliedRecord>,
 }
 
@@ -31,13 +33,29 @@ impl RecordApplier {
         authenticator: Authenticator,
         peer_addresses: PeerAddresses,
         min_client_version: u64,
+        has_lost_state: bool,
     ) -> Self {
         Self {
             authenticator,
             peer_addresses,
             min_client_version,
+            withholds_clients: has_lost_state,
             records: BTreeMap::new(),
         }
+    }
+
+    /// Call while the validator is ready, which shows that a quorum has kept its state.
+    pub(super) fn admit_clients(&mut self) {
+        if std::mem::take(&mut self.withholds_clients) {
+            self.update_clients();
+        }
+    }
+
+    fn update_clients(&self) {
+        let records = (self.records.iter())
+            .filter(|(_, it)| !self.withholds_clients && !it.clients.is_empty());
+        self.authenticator
+            .set_member_clients(records.map(|(id, it)| (*id, it.clients.clone())).collect());
     }
 
     pub(super) fn apply_records(&mut self, set: &DocumentSet) {
@@ -57,9 +75,7 @@ impl RecordApplier {
         if has_new_record || !previous.is_empty() {
             (self.authenticator)
                 .update_own_authorities(|id| self.records.get(&id)?.document.decode_body().ok());
-            let records = self.records.iter().filter(|(_, it)| !it.clients.is_empty());
-            self.authenticator
-                .set_member_clients(records.map(|(id, it)| (*id, it.clients.clone())).collect());
+            self.update_clients();
         }
         let cards = (set.iter_changes().filter(|it| it.is_approved()))
             .flat_map(|it| it.proposal.iter_addresses());

@@ -147,6 +147,9 @@ impl Replicator {
             self.record_copies.restore_records(&self.store);
             self.membership = membership;
         }
+        if self.snapshot.get().is_ready() {
+            self.applier.admit_clients();
+        }
         self.insertion_times
             .retain(|_, time| time.elapsed() < MIN_REPLACEMENT_INTERVAL);
         let inbox = self.inbox.clone();

@@ -68,6 +68,7 @@ impl Starter<'_> {
         ));
         let now = clock.get_now();
         let is_prepared = GenerationEnd::find_latest(&opened.restored.log).is_some();
+        let has_lost_state = opened.reader.lacked_votes_at_start();
         let manager = EpochManager::new(manager_setup, opened.restored, now);
         let machine = DiskGate::new(Box::new(manager), now);
         let status = machine.get_status(clock.get_now());
@@ -99,6 +100,7 @@ impl Starter<'_> {
                 authenticator.clone(),
                 peer_addresses.clone(),
                 setup.genesis.get_min_client_record_version(),
+                has_lost_state,
             ),
             RecordCopies::open(&setup.config.get_id_directory()?, setup.index),
             genesis.clone(),

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use morrow_types::{DurableBlock, Height, SENDER_PREFIX_END, SenderSummary};
 
 use super::SenderIndexer;
-use super::entry::Entry;
+use super::entry::{Entry, read_block_entries};
 use super::run::Run;
 use crate::BlockReader;
 use crate::error::Result;
@@ -75,51 +75,57 @@ impl BlockReader {
         Ok(indexer.list_gaps())
     }
 
-    /// Returns the runs and the heights of the longest part of the index that has no gap.
-    fn find_longest_index_part(&self) -> Result<(Vec<Run>, Range<u64>)> {
+    fn load_index_runs(&self) -> Result<Vec<Run>> {
         SenderIndexer::new(self).load_runs()?;
-        let runs = Vec::from_iter(self.store.senders.lock_runs().values().copied());
-        let parts = runs.chunk_by(|left, right| left.last_height + 1 == right.first_height);
-        Ok(parts
-            .map(|runs| {
-                (
-                    runs.to_vec(),
-                    runs[0].first_height..runs[runs.len() - 1].last_height + 1,
-                )
-            })
-            .max_by_key(|(_, heights)| heights.end - heights.start)
-            .unwrap_or((Vec::new(), 1..1)))
+        Ok(Vec::from_iter(
+            self.store.senders.lock_runs().values().copied(),
+        ))
     }
 
-    /// Returns a height at which [`Self::export_sender_index`] would add a sender that the union of
-    /// `copies` hides. No [`SenderIndexer`] may be running.
+    /// Returns a height at which the index, or a stored block that it lacks, has a sender that the
+    /// union of `copies` hides. No [`SenderIndexer`] may be running.
     pub fn find_omitted_height(&self, copies: &[SenderIndexCopy]) -> Result<Option<Height>> {
-        for run in self.find_longest_index_part()?.0 {
+        let is_hidden = |it: &Entry| is_omitted(copies, it.get_sender_prefix(), it.get_height());
+        let mut unindexed = self.store.get_catalog().held.clone();
+        for run in self.load_index_runs()? {
+            unindexed.remove(run.get_heights());
             for entry in run.iter_entries(&self.store.directory, None)? {
-                let entry = entry?;
-                if is_omitted(copies, entry.get_sender_prefix(), entry.get_height()) {
+                if let Some(entry) = Some(entry?).filter(is_hidden) {
                     return Ok(Some(Height(entry.get_height())));
                 }
+            }
+        }
+        for height in unindexed.into_iter().flatten() {
+            if copies.iter().any(|it| it.get_heights().contains(&height))
+                && (read_block_entries(&self.store, height)?.iter().flatten()).any(is_hidden)
+            {
+                return Ok(Some(Height(height)));
             }
         }
         Ok(None)
     }
 
-    /// Copies the longest part of the index that has no gap. No [`SenderIndexer`] may be running.
-    pub fn export_sender_index(&self) -> Result<SenderIndexCopy> {
-        let (runs, heights) = self.find_longest_index_part()?;
-        let mut last_heights = BTreeMap::new();
-        for run in runs {
-            for entry in run.iter_entries(&self.store.directory, None)? {
-                let entry = entry?;
-                last_heights.insert(entry.get_sender_prefix(), entry.get_height());
+    /// Copies each part of the index that has no gap, by ascending height. No [`SenderIndexer`] may be running.
+    pub fn export_sender_index(&self) -> Result<Vec<SenderIndexCopy>> {
+        let copy_part = |runs: &[Run]| {
+            let heights = runs[0].first_height..runs[runs.len() - 1].last_height + 1;
+            let mut last_heights = BTreeMap::new();
+            for run in runs {
+                for entry in run.iter_entries(&self.store.directory, None)? {
+                    let entry = entry?;
+                    last_heights.insert(entry.get_sender_prefix(), entry.get_height());
+                }
             }
-        }
-        Ok(SenderIndexCopy {
-            first_height: heights.start,
-            timestamps_ms: self.read_timestamps_ms(heights)?,
-            last_heights,
-        })
+            Ok(SenderIndexCopy {
+                first_height: heights.start,
+                timestamps_ms: self.read_timestamps_ms(heights)?,
+                last_heights,
+            })
+        };
+        (self.load_index_runs()?)
+            .chunk_by(|left, right| left.last_height + 1 == right.first_height)
+            .map(copy_part)
+            .collect()
     }
 
     /// Fills each height of the index's gaps from the `copies` that cover it. Each sender gets its highest

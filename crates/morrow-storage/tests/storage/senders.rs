@@ -734,7 +734,7 @@ fn shorter_copy_does_not_limit_the_imported_index() {
     );
     let copies = [20, 52].map(|block_count| {
         write_indexed_blocks(&mut source, &mut chain, block_count);
-        source.reader.export_sender_index().unwrap()
+        source.reader.export_sender_index().unwrap().remove(0)
     });
     let mut target = open_disk(&create_disk(), create_options(None)).unwrap();
     write_records(&mut target, &[chain.fetch_block(71), chain.fetch_block(72)]);
@@ -744,6 +744,47 @@ fn shorter_copy_does_not_limit_the_imported_index() {
     assert_eq!(indexer.list_gaps(), []);
     assert_eq!(list_receipts(&target.reader, UNUSED, 1), Ok(Vec::new()));
     assert_eq!(list_receipts(&target.reader, RARE, 60), Err(60));
+}
+
+#[test]
+fn every_part_of_the_index_and_every_unindexed_block_refutes_a_false_copy() {
+    let create_store = |find_sender: &dyn Fn(u64) -> _| {
+        let mut opened = open_disk(&create_disk(), create_options(None)).unwrap();
+        let mut chain = Chain::new(create_network());
+        let mut indexer = SenderIndexer::new(&opened.reader);
+        for height in 1..=60 {
+            write_records(&mut opened, &add_block(&mut chain, &[find_sender(height)]));
+            indexer.update_index().unwrap();
+        }
+        drop(indexer);
+        (opened, chain)
+    };
+    let false_copies = create_store(&|_| BUSY)
+        .0
+        .reader
+        .export_sender_index()
+        .unwrap();
+    let (source, chain) = create_store(&|height| if height == 2 { RARE } else { BUSY });
+    let true_copies = source.reader.export_sender_index().unwrap();
+
+    let mut unindexed = open_disk(&create_disk(), create_options(None)).unwrap();
+    write_records(&mut unindexed, &[chain.fetch_block(2)]);
+    let mut split = open_disk(&create_disk(), create_options(None)).unwrap();
+    write_records(&mut split, &[chain.fetch_block(60)]);
+    let heights = (1..4).chain(10..40);
+    let blocks = heights.map(|it| morrow_storage::SenderIndexCopy::from_block(chain.get_block(it)));
+    split
+        .reader
+        .import_sender_index(&Vec::from_iter(blocks))
+        .unwrap();
+    assert_eq!(split.reader.export_sender_index().unwrap().len(), 2);
+    for reader in [&unindexed.reader, &split.reader] {
+        assert_eq!(
+            reader.find_omitted_height(&false_copies).unwrap(),
+            Some(Height(2))
+        );
+        assert_eq!(reader.find_omitted_height(&true_copies).unwrap(), None);
+    }
 }
 
 /// Nothing certifies a copy, so this one is as valid as that of a log in which the sender never paid.
@@ -761,7 +802,10 @@ fn known_issue_imported_index_hides_no_sender_that_every_copy_omits() {
             indexer.update_index().unwrap();
         }
         drop(indexer);
-        (chain, source.reader.export_sender_index().unwrap())
+        (
+            chain,
+            source.reader.export_sender_index().unwrap().remove(0),
+        )
     });
     let mut target = open_disk(&create_disk(), create_options(None)).unwrap();
     write_records(&mut target, &[chain.fetch_block(12)]);

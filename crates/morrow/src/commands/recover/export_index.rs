@@ -20,11 +20,14 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let member = RecoveringMember::open(&arguments.config)?;
-    let (digest, heights) =
-        member.export_sender_index(&RecoveryChannel::new(&arguments.channel))?;
-    print_line(format_args!(
-        "Heights: {} to {}\nDigest: {digest}",
-        heights.start,
-        heights.end - 1
-    ))
+    for (digest, heights) in
+        member.export_sender_index(&RecoveryChannel::new(&arguments.channel))?
+    {
+        print_line(format_args!(
+            "Heights: {} to {}\nDigest: {digest}",
+            heights.start,
+            heights.end - 1
+        ))?;
+    }
+    Ok(())
 }

@@ -202,14 +202,10 @@ fn export_scarce_indexes(
     }
     let export = |member: &&RecoveringMember| {
         let result = member.export_sender_index(channel);
-        Some(
-            result
-                .inspect_err(|error| tracing::warn!("{error:#}"))
-                .ok()?
-                .0,
-        )
+        result.inspect_err(|error| tracing::warn!("{error:#}")).ok()
     };
-    Ok(holders.iter().filter_map(export).collect())
+    let copies = holders.iter().filter_map(export).flatten();
+    Ok(copies.map(|(digest, _)| digest).collect())
 }
 
 fn has_quorum_of_shares(members: &[RecoveringMember], configuration: &Configuration) -> bool {

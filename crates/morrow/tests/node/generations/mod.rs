@@ -524,7 +524,8 @@ fn member_with_an_index_or_an_archive_approves_no_copy_that_omits_a_sender() {
     }
     let export_index = |id| {
         let output = network.read_output(&format_step("export-index", id));
-        output.split_whitespace().last().unwrap().to_owned()
+        let digests = output.lines().filter_map(|it| it.strip_prefix("Digest: "));
+        Vec::from_iter(digests).join(" --sender-index ")
     };
     let true_copy = network.read_file(&format!("channel/sender-index-{}.bin", export_index(3)));
     type CopyFile = (morrow_crypto::Digest, u64, Vec<u64>, Vec<(u64, u64)>);

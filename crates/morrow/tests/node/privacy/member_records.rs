@@ -248,6 +248,14 @@ async fn revoked_client_does_not_return_with_backups_of_every_directory() {
     tls.network.stop_founders(Signal::KILL);
     tls.network
         .run_script("rm -r validator-? && cp -a backup/* .");
+    for index in 0..VALIDATOR_COUNT {
+        (tls.network).spawn(index, tls.network.create_validator_command(index));
+    }
+    (tls.network).wait_for_metric(0, "morrow_connected_peers", 3.0);
+    for _ in 0..10 {
+        assert!(revoked.get_status().await.is_err());
+    }
+    tls.network.stop_founders(Signal::TERM);
     tls.network.start_new_generation();
 
     publish_client(&tls.network, 3, "other");
@@ -262,6 +270,12 @@ async fn revoked_client_does_not_return_with_backups_of_every_directory() {
     publish_client(&tls.network, 2, "renewed");
     wait_until_admitted(&renewed).await;
     assert!(revoked.get_status().await.is_err());
+
+    // A single wiped validator admits the clients again once it has recovered.
+    tls.network.stop_validator(0, Signal::KILL);
+    tls.network.run_script("rm -r validator-0/data");
+    tls.network.start_validators(0..1);
+    wait_until_admitted(&renewed).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
