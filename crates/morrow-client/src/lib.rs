@@ -15,7 +15,9 @@ mod transport;
 mod trust;
 
 pub use chain::{ChainError, ChainVerifier, VerifiedBlock};
-pub use morrow_api::{Answer, BusyReason, CreditDivider, CreditStream, Inclusion, Node, NodeList};
+pub use morrow_api::{
+    Answer, BusyReason, CreditDivider, CreditStream, Inclusion, Node, NodeList, OBSERVER_INDEX,
+};
 pub use outcome::{Outcome, UnknownCause};
 pub use receipt_file::{RECEIPT_FORMAT_VERSION, ReceiptFile, ReceiptFileError};
 pub use receipt_verifier::ReceiptVerifier;

@@ -173,6 +173,12 @@ impl Connector {
         })
     }
 
+    /// Returns whether this node answers that it will never have block `height`.
+    pub async fn reports_pruned_block(&self, height: Height) -> bool {
+        (read_first_message(self, height).await)
+            .is_err_and(|it| it.code() == tonic::Code::OutOfRange)
+    }
+
     /// Returns this validator's verified header at `height`, or else at the height that it claims.
     pub async fn fetch_header(
         &self,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::stream::{FuturesUnordered, Stream, StreamExt, TryStreamExt};
-use morrow_client::{Client, Connector};
+use morrow_client::{Client, Connector, OBSERVER_INDEX};
 use morrow_crypto::PublicKey;
 use morrow_types::Height;
 use tokio::time::timeout;
@@ -91,6 +91,7 @@ async fn query_index(
     heights: Range<Height>,
 ) -> Result<IndexReport> {
     let status = connector.get_status().await?;
+    let mut unindexed_height = heights.end;
     // The index may lack the first heights of the log.
     for start in [Height(1), heights.start] {
         // A node refuses alike if it has a pruned transfer and if it lacks the index. An unused sender
@@ -103,9 +104,14 @@ async fn query_index(
         if (start, end) == (Height(1), heights.end) {
             return Ok(IndexReport::Idle);
         }
+        unindexed_height = unindexed_height.min(end);
     }
-    let is_behind =
-        status.missing_block_count > 0 || Height(status.durable_height) < heights.end.minus(1);
+    // An observer also counts the blocks that all of its sources have pruned as missing.
+    let has_permanent_gap = status.validator_index == OBSERVER_INDEX
+        && status.is_ready
+        && connector.reports_pruned_block(unindexed_height).await;
+    let is_behind = (status.missing_block_count > 0 && !has_permanent_gap)
+        || Height(status.durable_height) < heights.end.minus(1);
     Ok(if is_behind {
         IndexReport::Behind
     } else {
