@@ -19,4 +19,6 @@ One node's report refuses the skip, as does one node's claim to have the block.
 
 **Cost.** A replaced key in a key file sends two transfers instead of one.
 
-**Test.** `outdated_copy_skips_no_announcement`, for a single key and a master key, with a full node list and with one node. It replaces an expected failure in the engine's simulation, which has no sender index.
+**Test.** `outdated_copy_skips_no_announcement`, for a single key and a master key, with a full node list and with one node.
+
+**Still open** if no listed node's index reaches back to the copy's last block, which `known_issue_copy_that_skips_the_announcement_stops_at_the_cutover` shows. A model saw that once, with an observer that had started late, although it had stored the announcement. A binary search for the first indexed height is left to try.

@@ -824,3 +824,40 @@ fn known_issue_backup_repays_no_withdrawn_id_from_a_block_time_that_was_ahead() 
         "known issue: validators have ordered both ids"
     );
 }
+
+/// The simulated validators have no sender index, which would refuse the skip.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_copy_that_skips_the_announcement_stops_at_the_cutover() {
+    for is_skipped in [false, true] {
+        let mut scenario = Scenario::new(None);
+        let cutover = Timestamp(scenario.validators.clock_ms);
+        let account = Account::new(&scenario.key, &scenario.validators.network).unwrap();
+        let retirement = Retirement {
+            cutover,
+            successor: Some(PublicKey([2; 32])),
+        };
+        let attempt = crate::decision::Attempt {
+            id: (account.schedule)
+                .derive_id(account.schedule.get_slot(cutover.0), &account.cutover_tag),
+            is_recorded: false,
+            is_exact: false,
+            needs_proof: false,
+        };
+        let order = retirement.create_announcement(&account).unwrap();
+        (scenario.validators.received).push(account.sign_order(&order, attempt).unwrap());
+        scenario.validators.append_block(1, || true);
+        if is_skipped {
+            let height = Height(scenario.validators.log.len() as u64 + 1);
+            Process::start(account, &scenario.version)
+                .run_transaction(&mut scenario.version, |it| it.skip_blocks(height).unwrap());
+        }
+        scenario.advance_time(MINUTE_MS);
+        let actual = scenario.run_job(|it| it.find_passed_cutover(Timestamp(0)));
+        assert!(
+            actual.is_some() || is_skipped,
+            "the announcement was not applied"
+        );
+        assert!(actual.is_some(), "known issue: the copy goes on paying");
+    }
+}
