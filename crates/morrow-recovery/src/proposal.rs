@@ -234,6 +234,19 @@ pub(crate) fn is_replaced_key(genesis: &Genesis, key: GroupKey) -> bool {
     })
 }
 
+/// Returns whether `next` has a key from before the latest generation that has replaced one, other than
+/// that generation's. The shares of a change that was pending then may have been stolen too.
+pub(crate) fn precedes_replacement(genesis: &Genesis, next: &Configuration) -> bool {
+    let replacement = (genesis.generations.iter().map(|it| &it.generation)).rfind(|generation| {
+        let kept = get_kept_configuration(genesis, generation.kept_handover.as_deref());
+        kept.threshold != generation.configuration.threshold
+    });
+    let key_epoch = next.change.key.as_ref().map_or(0, |it| it.first_epoch);
+    replacement.is_some_and(|it| {
+        it.configuration.threshold != next.threshold && key_epoch <= it.configuration.change.epoch
+    })
+}
+
 fn get_kept_configuration(
     genesis: &Genesis,
     kept_handover: Option<&Handover>,

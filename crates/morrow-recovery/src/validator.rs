@@ -12,7 +12,9 @@ use morrow_types::{
 };
 
 use crate::entry::GenerationEntry;
-use crate::proposal::{create_successor, get_default_configuration, is_replaced_key};
+use crate::proposal::{
+    create_successor, get_default_configuration, is_replaced_key, precedes_replacement,
+};
 use crate::segments::{matches_segments, may_have_unlisted_recovery, read_segments};
 use crate::voted_height::find_voted_height;
 use crate::{RecoveryError, Report, enter_generation};
@@ -27,6 +29,8 @@ pub struct Consent<'a> {
     pub abandoned_height: Option<Height>,
     /// The configuration for which the member got its share of the generation's key.
     pub share_configuration: Option<&'a Configuration>,
+    /// That key comes from an offline ceremony of the member in the current generation.
+    pub has_offline_key: bool,
     /// The member's retention period. It need not hold blocks that are this much older than the kept one.
     pub retention_ms: Option<u64>,
     /// The blocks in the member's archive. It need hold them only within the duplicate window.
@@ -473,6 +477,12 @@ impl<'a> StoppedValidator<'a> {
             return Err(GenerationError::InvalidField("kept_handover").into());
         }
         let default = get_default_configuration(self.genesis, generation.kept_handover.as_deref());
+        if next.threshold != default.threshold
+            && !consent.has_offline_key
+            && precedes_replacement(self.genesis, next)
+        {
+            return Err(RecoveryError::ReplacedKey);
+        }
         // A share's configuration lacks the changes of parameters that have kept its key.
         let base = (consent.share_configuration)
             .filter(|it| it.threshold != default.threshold)

@@ -232,7 +232,7 @@ impl RecoveringMember {
         overrides: ApprovalOverrides,
         signer: &AdminSigner,
     ) -> Result<SigningOutcome> {
-        self.check_offline_change(generation)?;
+        let has_offline_key = self.check_offline_change(generation)?;
         let archived_ranges = match overrides.allows_missing_blocks {
             true => None,
             false => self.list_archived_ranges(generation)?,
@@ -241,6 +241,7 @@ impl RecoveringMember {
         let consent = Consent {
             abandoned_height: overrides.abandoned_height,
             share_configuration: share.map(|it| &*it.configuration),
+            has_offline_key,
             retention_ms: self.store.config.get_retention_ms(),
             archived_ranges: archived_ranges.as_deref(),
             allows_missing_blocks: overrides.allows_missing_blocks,
@@ -317,7 +318,8 @@ impl RecoveringMember {
     /// Fails if the member has begun to replace its group key, and that of `generation` uses none
     /// of its offline cards. The key of a pending online change may be stolen too.
     /// An offline change has no `ready`, so this also checks the clients that a removal would refuse.
-    fn check_offline_change(&self, generation: &Generation) -> Result<()> {
+    /// Returns whether the member has such a change.
+    fn check_offline_change(&self, generation: &Generation) -> Result<bool> {
         let (directory, genesis) = (self.store.config.to_key_directory(), &self.store.genesis);
         if let Some(OfflineChange { cards, .. }) = OfflineChange::load(&directory, genesis)?
             && genesis.get_latest_generation() != Some(generation)
@@ -330,8 +332,9 @@ impl RecoveringMember {
             );
             (self.store.config.api)
                 .check_client_members(&generation.configuration.change, self.id)?;
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     fn open_archive(&self) -> Result<Option<OpenArchive>> {

@@ -318,6 +318,24 @@ fn key_of_a_pending_online_change_does_not_count_as_the_offline_one() {
 }
 
 #[test]
+fn repeated_recovery_does_not_take_the_key_of_a_change_that_was_pending() {
+    let mut network = TestNetwork::start_with_separate_genesis_files();
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.run_script("cp validator-0/epochs/*/configuration.json pending.json");
+    network.read_output("reconfigure rehearse --directory . --no-submit");
+    network.stop_founders(Signal::TERM);
+    network.run_script("for path in validator-0/epochs/*/configuration.json; do cmp -s $path pending.json || cp $path fresh.json; done");
+    network.prepare_at_common_height(0..4);
+    network.complete_recovery(0..4, "--configuration fresh.json");
+
+    network.run_script("rm -r channel");
+    network.run_steps("prepare", 0..4);
+    let id = network.propose_generation("--configuration pending.json");
+    network.assert_step_failure(&format!("approve --id {id}"), 0, "may be stolen");
+    network.complete_recovery(0..4, "");
+}
+
+#[test]
 fn offline_removal_is_not_approved_while_a_client_has_no_member() {
     let (network, _) = create_approved_network();
     network.read_output("reconfigure card --offline --genesis genesis.json --output card.json --config validator-0/config.toml");
