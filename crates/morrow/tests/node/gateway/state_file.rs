@@ -298,19 +298,23 @@ fn stored_receipt_verifies_with_only_a_genesis_file_from_before_a_refresh() {
 fn stored_receipt_is_found_by_its_reference_without_a_node() {
     let mut network = TestNetwork::start(&[]);
     let account = Account::generate(&network, "bank");
-    network.run_json(&account.write_rows(&network, [2]));
-    let mut gateway = GatewayProcess::start(&network, &account, "");
-    let expected = gateway.client.pay_until_acknowledged(1..=1).remove(0);
-    gateway.stop(Signal::TERM);
-    for index in 0..4 {
-        network.stop_validator(index, Signal::KILL);
-    }
     let format_command = |reference| {
         account.format_command(
             "receipt",
             &format!("--reference {reference} --output {reference}.json"),
         )
     };
+    // This precedes the first gateway, which fetches the receipt in the background.
+    network.run_json(&account.write_rows(&network, [2]));
+    network.stop_founders(Signal::KILL);
+    let output = network.run_client(&format_command("r2"));
+    crate::support::assert_failure(&output, 1, "lacks its receipt");
+    network.start_validators(0..4);
+
+    let mut gateway = GatewayProcess::start(&network, &account, "");
+    let expected = gateway.client.pay_until_acknowledged(1..=1).remove(0);
+    gateway.stop(Signal::TERM);
+    network.stop_founders(Signal::KILL);
     assert_eq!(
         network.run_json(&format_command("r1"))[0]["status"],
         "verified"
@@ -319,9 +323,8 @@ fn stored_receipt_is_found_by_its_reference_without_a_node() {
         serde_json::from_slice::<Value>(&network.read_file("r1.json")).unwrap(),
         expected
     );
-    for (reference, message) in [("r2", "lacks its receipt"), ("r3", "but the log may")] {
-        crate::support::assert_failure(&network.run_client(&format_command(reference)), 1, message);
-    }
+    let output = network.run_client(&format_command("r3"));
+    crate::support::assert_failure(&output, 1, "but the log may");
 }
 
 #[test]
