@@ -301,3 +301,22 @@ fn approval_of_a_later_sibling_voids_the_vote_log_for_the_earlier_one() {
     let votes = directory.read_vote_log().unwrap();
     assert!(!votes.contains(&LogRecord::VoteFloor(Some(View(0)))));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_approval_under_a_clock_that_was_ahead_blocks_no_installation() {
+    let fixture = Fixture::new();
+    let (disk, member) = (&fixture.disks[0], MemberId(0));
+    let misdated = Generation {
+        min_timestamp_ms: NOW_MS + 3_600_000,
+        ..fixture.generation.clone()
+    };
+    let verifier = create_verifier(&fixture.genesis);
+    let validator = StoppedValidator::open(disk.clone(), &fixture.genesis, &verifier, member);
+    validator.unwrap().record_approval(&misdated).unwrap();
+    let genesis = fixture.extend_genesis(&[(1, 1), (2, 2), (3, 3)]).unwrap();
+    let (verifier, consent) = (create_verifier(&genesis), Consent::default());
+    let result =
+        StoppedValidator::accept_generation(disk.clone(), &genesis, &verifier, member, consent);
+    assert!(result.is_ok(), "known issue: {result:?}");
+}
