@@ -8,9 +8,35 @@ Models noted these from reading.
 |---|---|
 | Hostile peers can still fill a link within their limits. | [Real by calculation, and narrowed](bugs/snapshot-flood-fills-link.md). |
 | Simulations of the worst attack run out of memory. | [Real, and fixed](bugs/simulator-exhausts-memory.md). |
-| Lanes with wide windows can fill one receiver's pool. | Not run. By reading, they get only the half that lanes borrow, which `fill-pool` already takes. |
-| Valid erasure-coded batches cause as many packets as repeated shards did. | Not tried. |
+| Lanes with wide windows can fill one receiver's pool. | Not confirmed. Five of 16 simulated lanes ran `saturate-lanes` for 12 views, and then `fill-pool` or `fork-reports`, beside an honest lane at 0.6 or 2.4 times its guarantee. No pool held more than with saturation alone, 103 to 107 of 160 MiB. Every transfer got its receipt, and the p99 was within 2% of that control's. |
+| Valid erasure-coded batches cause as many packets as repeated shards did. | Real, and no promise broke; see below. |
 | Long paths cause refusals. | Unchanged: `long-paths.toml` has a mean p99 of 14.7 s and about 7,500 `busy` answers, and sheds nothing. Both come from the first 15 s after the paths change. |
+| Connections that are replaced under CPU load keep a network from making blocks. | Refuted; see below. |
+
+## A flood of coded batches
+
+A changed `flood-batches` sent its empty batches as shards. Each row has two simulations of 150 validators at 200 transfers a second, with the hostile votes withheld.
+
+| Attack | Shards received per second | p99, s | Cores of the busiest network thread |
+|---|---|---|---|
+| None | 0 | 1.04, 1.15 | 0.31, 0.29 |
+| `flood-batches` | 0 | 1.15, 1.14 | 0.52, 0.50 |
+| `repeat-shards` | 5,300 | 1.14, 1.28 | 0.42, 0.42 |
+| Coded empty batches | 30,000 | 1.21, 1.63 | 0.82, 0.85 |
+
+The lanes' rates bound it, but little margin is left on the slowest machines. A higher cost for each shard would lower it. Receivers would then delay the shards of honest owners of 0.5.0, so that needs a new protocol version.
+
+## Replaced connections
+
+49 validators with 6 attackers had once made 7 blocks in 520 s on four overloaded cores, amid 22,000 replaced connections. The same network, with `mixed`, shared two cores with busy loops:
+
+| Build | Replaced connections | Blocks |
+|---|---|---|
+| Development, 40 loops | 2,548 | 19 in 114 s |
+| The same with timeouts of 300 s and without relays | 0 | 16 in 115 s |
+| Release, 300 loops that end after 87 s | 1,724 | 10 in those 87 s, and 56 in the next 60 |
+
+So blocks are as slow without any replacement, and their pace returns with the CPU time. Most replaced connections were bulk ones, whose thread has a lower priority. Each row is one run.
 
 ## Eased tests
 

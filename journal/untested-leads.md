@@ -51,7 +51,7 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 
 | Area | Lead |
 |---|---|
-| Links | 49 validators with 6 attackers made 7 blocks in 520 s on four overloaded cores, amid 22,000 replaced connections. Seen once. |
+| Links | 49 validators with 6 attackers made 7 blocks in 520 s on four overloaded cores, amid 22,000 replaced connections. [The replacements were not the cause](leads-of-flow-control.md#replaced-connections). |
 | Archive | After a restart while its store gave faulty answers, a validator said `pruned` for archived blocks. [Real, and fixed](bugs/unmounted-archive-answers-pruned.md). |
 | Archive | A start on a full volume still uploads to an empty store, and so does an unpruned observer. A clock that is far behind lifts that hold. [Real, and fixed](bugs/step-one-defeats-empty-archive-check.md). |
 | Keys | A joiner logged an error of its backup once. [Real, and fixed](bugs/joiner-logs-backup-error.md). |

@@ -92,4 +92,5 @@ The last one runs the four floods that generated scenarios scale down, and check
 `validator_whose_downloads_time_out_pauses_live_data_until_it_has_caught_up` and `pause_lasts_while_a_short_lag_falls_and_ends_if_it_stays` in `morrow-core`.
 
 A later fix stopped [downloads that duplicate live data](downloads-duplicate-live-data.md).
-`known_issue_flood_leaves_the_slowest_link_behind` is expected to fail.
+`known_issue_flood_leaves_the_slowest_link_behind` is expected to fail. Its slowest link has 2.22 Mbit/s and stores 2.16 Mbit/s of blocks, while the network orders 2.57.
+So no rule for downloads can pass it. Only a limit on all lanes could, and any hostile validator could then claim such a link.

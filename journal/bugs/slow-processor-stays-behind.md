@@ -18,7 +18,11 @@ The seconds from the end of the load until every validator is caught up:
 | A validator that downloads takes its certificates from peers | 14 | 7 | 8 | 13 | 13 |
 | Both | 15 | 6 | 5 | 10 | 9 |
 
-Neither reaches 12 s in the test's seed, and the first adds a path around a signature check, so neither was kept. Ending the short interval sooner was not tried.
+Neither reaches 12 s in the test's seed, and the first adds a path around a signature check, so neither was kept.
+
+A later build needed 16, 10, 8, 14 and 16 s. Suspending the short interval after two block intervals without a transfer gave 11, 6, 8, 9 and 9 s, which passes.
+It was not kept. It helps only if all load ends, and it breaks `late_block_shortens_the_interval_for_256_times_its_lateness`: the first transfers after a quiet period would meet a stalling attacker at the long interval.
+The [fewer downloads and the longer pause](paused-slow-link-stays-behind.md) gave 16, 9, 9, 14 and 15 s.
 
 ## Test
 
