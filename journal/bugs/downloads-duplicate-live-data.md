@@ -33,7 +33,7 @@ A hostile peer can send late data on purpose. A validator that cannot fetch a bl
 
 ## Links below the live traffic
 
-Seeds 5, 6 and 9 draw links that are really below the live traffic, so their validators follow by downloads. The [rules for a paused validator](paused-slow-link-stays-behind.md) lowered their lags from 6.0, 5.8 and 5.4 s to 4.8, 3.7 and 2.3 s.
+Seeds 5, 6 and 9 draw links that are really below the live traffic, so their validators follow by downloads. The [rules for a paused validator](paused-slow-link-stays-behind.md) lowered their lags from 6.0, 5.8 and 5.4 s to 3.9, 3.5 and 2.3 s.
 
 ## Tests
 

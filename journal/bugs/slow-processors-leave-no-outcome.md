@@ -54,12 +54,25 @@ The script's workload, with six networks side by side on an otherwise idle machi
 
 The tests are `no_bank_takes_all_of_the_shared_credit` and `bank_without_receipts_sheds_while_another_sees_blocks` in `morrow-client`.
 
-## What remains open
+## A third cause: jobs counted as a long path
 
-Every transfer has an outcome, but the script also requires a p99 under 10 s, and still fails. The quorum round trip includes the time of jobs, so the overload raises it to about 1 s.
-The flow controller takes that for a long path, and makes windows and queues about four times as long.
+Every transfer then had an outcome, but the script also requires a p99 under 10 s, and still failed. The quorum round trip includes the time of jobs, so the overload raised it to about 1 s.
+The flow controller took that for a long path, and made windows and queues about four times as long.
 
 The last row removes that. It was not kept: it still missed 10 s in one run of three, acknowledged an eighth less, and would narrow the windows of a busy machine on a path that really is long.
 A fix needs the path's delay apart from the processing delay, and peers claim their syncs and jobs as one number.
 
-`known_issue_slow_processors_do_not_lengthen_the_submission_queue` is expected to fail.
+The flow controller now leaves out the own time of jobs, and as much of each peer's claim. Long paths and slow syncs still count, unless this validator's own jobs are as slow as those syncs.
+The test is `slow_processors_do_not_lengthen_the_submission_queue`.
+
+## What remains open
+
+The script ran six times with each release build, alternately, on a machine that other work overloaded. In four of each, the generator lacked CPU time, which voids the run; their p99 was 11 to 26 s with either build.
+
+| Valid runs | p99, s | Acknowledged, thousands |
+|---|---|---|
+| Before | 6.7, 13.2 | 152, 138 |
+| After | 5.9, 8.5 | 108, 158 |
+
+That is too little to call the bug fixed. The simulator's overload does not raise the round trip, so this change does not affect it, and one of its ten seeds has a p99 of 10.04 s.
+`known_issue_overload_of_slow_processors_keeps_the_p99_under_ten_seconds` is expected to fail.

@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::LazyLock;
 
-use common::assert_only_check_fails;
+use common::{assert_only_check_fails, load_scenario};
 use morrow_sim::{Check, Report, Scenario, run};
 
 fn run_scenario(text: &str) -> Report {
@@ -52,4 +52,33 @@ fn known_issue_vote_of_a_leader_does_not_wait_behind_a_large_proposal() {
     let report = run(&scenario).unwrap();
     assert_only_check_fails(&report, Check::VoteQueued);
     assert!(report.violations.is_empty(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_overload_of_slow_processors_keeps_the_p99_under_ten_seconds() {
+    let mut scenario =
+        Scenario::from_toml(include_str!("known_issues/slow-processors.toml")).unwrap();
+    // It is the worst of seeds 1 to 10.
+    scenario.seed = 2;
+    let report = run(&scenario).unwrap();
+    assert_only_check_fails(&report, Check::NotCaughtUp);
+    let p99 = report.latency_ms.get_percentiles().p99;
+    assert!(p99 < 10_000.0, "known issue: p99={p99}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_paused_validator_on_a_slow_link_never_falls_further_behind() {
+    let mut scenario = load_scenario("paused-slow-link");
+    // These are the worst of seeds 1 to 28.
+    let lags_ms = [5, 17].map(|seed| {
+        scenario.seed = seed;
+        let report = run(&scenario).unwrap();
+        assert!(report.violations.is_empty(), "{:?}", report.violations);
+        report.service.max_durable_lag_ms
+    });
+    assert!(lags_ms.iter().all(|it| *it < 20_000.0), "{lags_ms:?}");
+    // The pause takes 5 s.
+    assert!(lags_ms.iter().all(|it| *it < 8_000.0), "known issue");
 }

@@ -200,7 +200,9 @@ impl Log {
                 );
             }
         }
-        sync.downloads.is_live_data_late = live_data == LiveData::Draining;
+        if live_data == LiveData::Draining {
+            sync.downloads.late_data_at = Some(io.now);
+        }
         let may_start = (sync.unsynced.len() as u64) < count;
         for (height, peer_count) in sync.downloads.update(io, &heights, may_start) {
             sync.history.record_refusals(height, peer_count);

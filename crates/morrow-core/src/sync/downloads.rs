@@ -33,6 +33,8 @@ const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 /// In a network of any size, one round of failures waits for at most this many retry delays.
 const RETRY_DELAYS_PER_ROUND: u32 = 3;
+/// Before the first answer, a hedge waits for queued live data for at most this many fetch timeouts.
+const MAX_QUEUE_TIMEOUTS: u32 = 4;
 
 pub(crate) struct Downloads {
     downloads: BTreeMap<Height, Download>,
@@ -43,8 +45,8 @@ pub(crate) struct Downloads {
     large_sample_countdown: usize,
     /// When a download was last open.
     active_at: Duration,
-    /// Whether live data is queued for this validator's link, so that answers wait behind it.
-    pub(crate) is_live_data_late: bool,
+    /// When live data was last queued for this validator's link, so that answers waited behind it.
+    pub(crate) late_data_at: Option<Duration>,
     /// The block that starts the current epoch, which needs no peer.
     pub(crate) handover: Option<Arc<DurableBlock>>,
     /// The digests that the hash chain requires next to the gaps in the log.
@@ -77,7 +79,7 @@ impl Downloads {
             limit: DownloadLimit::default(),
             large_sample_countdown: 0,
             active_at: Duration::ZERO,
-            is_live_data_late: false,
+            late_data_at: None,
             handover: None,
             required_digests: BTreeMap::new(),
         }
@@ -215,14 +217,23 @@ impl Downloads {
         if is_urgent && self.large_sample_countdown == 0 {
             hedge = hedge.min(io.get_delay(MAX_FETCH_TIMEOUT));
         }
-        // A request stays overdue, so the first answer would otherwise start a hedge for every block.
-        if !self.sources.has_samples() && (!is_urgent || self.is_live_data_late) {
-            hedge = io.get_delay(MAX_FETCH_TIMEOUT) / (1 + u32::from(is_urgent));
+        let max_timeout = io.get_delay(MAX_FETCH_TIMEOUT);
+        let mut chunk = self.sources.get_background_hedge_delay().max(max_timeout);
+        if !self.sources.has_samples() {
+            let times = self.late_data_at.zip(download.get_latest_request_time());
+            if let Some(wait) = times.and_then(|(late_at, at)| late_at.checked_sub(at)) {
+                // A timeout would discard the answer that is queued behind the live data.
+                let max_wait = max_timeout * MAX_QUEUE_TIMEOUTS;
+                (hedge, chunk) = (wait.min(max_wait) + max_timeout, max_wait * 2);
+            } else if !is_urgent {
+                // A request stays overdue, so the first answer would start a hedge for every block.
+                hedge = max_timeout;
+            }
         }
         let timeouts = Timeouts {
             hedge,
             inactive_peers: find_inactive_peers(io, download),
-            chunk: (self.sources.get_background_hedge_delay()).max(io.get_delay(MAX_FETCH_TIMEOUT)),
+            chunk,
             is_repeated: is_urgent,
         };
         while let Some((peer, step)) = download.poll_step(io.now, timeouts, |time| {
@@ -483,6 +494,17 @@ mod tests {
                 wait <= get_inactivity_timeout(&fixture.io.network) + STEP,
                 "dead_count={dead_count} wait={wait:?}"
             );
+        }
+    }
+
+    #[test]
+    fn first_request_waits_for_late_live_data_for_a_limited_time() {
+        for (late_seconds, expected_seconds) in [(2, 3), (60, 5)] {
+            let mut fixture = Fixture::new(16);
+            fixture.downloads.late_data_at = Some(STEP + Duration::from_secs(late_seconds));
+            let expected_delay = Duration::from_secs(expected_seconds);
+            assert_eq!(fixture.measure_hedge_delay(), expected_delay);
+            assert_eq!(fixture.downloads.get_failure_count(HEIGHT), 0);
         }
     }
 
