@@ -35,6 +35,8 @@ A hostile peer can send late data on purpose. A validator that cannot fetch a bl
 
 Seeds 5, 6 and 9 draw links that are really below the live traffic, so their validators follow by downloads. The [rules for a paused validator](paused-slow-link-stays-behind.md) lowered their lags from 6.0, 5.8 and 5.4 s to 3.9, 3.5 and 2.3 s.
 
+**This is still open.** Five of seeds 1 to 60 lag by 5.4 to 7.4 s, and [real processes](paused-slow-link-still-stays-behind.md) by more. `known_issue_link_below_the_live_traffic_falls_behind_again` has the worst two seeds.
+
 ## Tests
 
 `downloads_do_not_make_a_full_link_fall_behind` and `link_below_the_live_traffic_lags_by_under_five_seconds` in `morrow-sim`.

@@ -46,6 +46,7 @@ Above that, it is read only while all bulk data stays within the total, which is
 The last row is still above the 117 of a link, and neither row counts honest votes and statements. A lower guarantee would cut an honest peer that sends whole batches while all other lanes use shards.
 
 During a flood beside a high load, an honest lane that sends whole batches may get no more than its guaranteed rate at the flooded validator, on a link of any speed.
+A model that tested the fix measured that on 19 processes with a budget of 3 MB/s. Six flooding members cut a busy lane from 32,000 acknowledged transfers to 22,300, which was still above its guarantee.
 
 ## Tests
 

@@ -82,3 +82,18 @@ fn known_issue_paused_validator_on_a_slow_link_never_falls_further_behind() {
     // The pause takes 5 s.
     assert!(lags_ms.iter().all(|it| *it < 8_000.0), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_link_below_the_live_traffic_falls_behind_again() {
+    let mut scenario = load_scenario("saturated-lanes");
+    // These are the worst of seeds 1 to 60.
+    let lags_ms = [23, 43].map(|seed| {
+        scenario.seed = seed;
+        let report = run(&scenario).unwrap();
+        assert_only_check_fails(&report, Check::NotCaughtUp);
+        report.service.max_durable_lag_ms
+    });
+    assert!(lags_ms.iter().all(|it| *it < 15_000.0), "{lags_ms:?}");
+    assert!(lags_ms.iter().all(|it| *it < 5_000.0), "known issue");
+}

@@ -289,6 +289,14 @@ mod tests {
         }
     }
 
+    /// Each echo takes 1.5 s, while other bytes arrive before every check.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_direct_link_whose_echoes_are_all_overtaken_is_delayed() {
+        let delays = trace_delays(&format!("r{}", "rrre".repeat(30)));
+        assert!(delays.contains('D'), "known issue");
+    }
+
     #[test]
     fn relayed_link_is_delayed_by_slow_or_missing_echoes_even_while_data_arrives() {
         for (round_trips_ms, expected) in [
