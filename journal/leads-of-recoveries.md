@@ -20,3 +20,6 @@ A model that tested release 0.5.1 found these by reading the code.
 | In a move without a flag after an earlier recovery, a finalization may lack witnesses | Obsolete, by reading. [Generations](generations.md) removed the witnesses, and a moved validator no longer resumes a log. | None |
 | A joiner with a share of an abandoned change is refused `step` in a later epoch | Not reproduced. Under the same id it joins. Under another id, `finish` refuses and names the remedy, which works. | `joiner_with_a_share_of_an_abandoned_change_joins_a_later_epoch`, `joiner_with_a_share_of_an_abandoned_change_joins_under_another_id` |
 | `restore_proposal` fails for a member with a proposal of its own | True, and harmless. If every ready member has replaced the change before its package, it does not activate. After the package, the copies in the key directories serve a skipped member. | `skipped_member_gets_its_share_although_every_other_has_proposed_another_change` |
+
+Two tests of changes of members are ignored for their CPU time, and each was started once for release 0.5.1. `approval_of_another_transcript_is_not_an_answer_with_150_members` passed in 100 s.
+`key_is_neither_lost_nor_disclosed_in_20000_seeds` was stopped without a result after 2 h 13 min of CPU time. It had printed no failure.
