@@ -179,6 +179,7 @@ of writing, and a later one may replace it. The [manual](../docs/internals/archi
 - [Leads about recoveries](leads-of-recoveries.md)
 - [Leads about archives and keys](leads-of-stores.md)
 - [Contradictions about the core and operations](contradictions-of-operations.md)
+- [Contradictions about the clients](contradictions-of-clients.md)
 - [Every attack on 49 processes](attacks-on-49-processes.md)
 - [Process tests that had been eased](eased-process-tests.md)
 

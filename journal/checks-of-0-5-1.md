@@ -13,3 +13,4 @@ Models ran these on one machine with 32 cores, mostly at a load average above 10
 | `benchmark/fault_run` with 49 processes, Δ = 1 s, 2 s blocks and 200 transfers a second. A kill of all validators stood in for the power cut. | 8265523a | All 73,000 transfers were acknowledged, with a p99 of 19 s. **One check failed:** [the runner published no record](bugs/fault-run-publishes-no-record.md). |
 | The same with 7 processes and the repaired runner | 8265523a | Passed |
 | 41 recorded histories with an independent checker: power losses, hostile members in recoveries, changes, clocks, read errors, mixed releases, TLS, keys in a token, the reference window and lying nodes | c6ed54bf | No violation. Further runs failed on errors of the checker or on slow syncs of the shared disk. |
+| The scripts of 46 finds in this release | 98c55efd | 38 passed. Five show known issues. Two stop at a wait that their fix has added, and adapted copies passed on earlier commits. One [passes in part](bugs/incomplete-index-stops-converted-key.md). |
