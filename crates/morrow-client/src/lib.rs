@@ -25,8 +25,8 @@ pub use submitter::{Input, Output, Statistics, Submitter, SubmitterConfig};
 #[cfg(feature = "transport")]
 pub use transport::{
     AttemptRecord, Client, ClientConfig, ClientError, Connector, FilteredChannel, FollowConfig,
-    Follower, LoadedNodeList, Lookup, NodeDiscovery, NodeSurvey, SenderHistory, Snapshot,
-    TransferLister, check_generation_id, claims_membership, encode_certificates, get_first_status,
-    get_unix_ms, is_recent,
+    Follower, LoadedNodeList, Lookup, NodeDiscovery, NodeSurvey, SenderHistory, SenderIndexReader,
+    Snapshot, TransferLister, check_generation_id, claims_membership, encode_certificates,
+    get_first_status, get_unix_ms, is_recent,
 };
 pub use trust::{StopCause, TrustState, VerifiedEpoch, check_recoveries};

@@ -50,7 +50,7 @@ pub use decision::ReferenceState;
 pub use engine::{GenerationStart, LostPayment, MIN_REFERENCE_WINDOW, Settlement};
 pub use file_payment::{Chunk, FilePayment};
 pub use id::create_tag_signature;
-pub use log::{LogImport, LogSpan};
+pub use log::{LogImport, LogSpan, UnindexedBlocks};
 pub use master_key::{AccountName, InvalidAccountName, MasterKey};
 pub use payer::{Payer, PayerConfig, StoredReceipts};
 pub use payment::{FieldSet, Order, Origin, Payment};

@@ -13,7 +13,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::file_payment::SharedFileGuard;
 use crate::log::{
-    Head, LogReader, Progress, check_skipped_announcement, find_first_height, get_max_block_gap,
+    Head, LogReader, Progress, UnindexedBlocks, check_skipped_announcement, find_first_height,
+    get_max_block_gap,
 };
 use crate::run::{Pass, PaymentRun, PredecessorLog};
 use crate::state_file::Durability;
@@ -424,13 +425,29 @@ impl Payer {
 
     /// Skips the unread blocks that every listed node reports as pruned, on the user's word that no
     /// other copy of the record paid in them, and that the network has lost no block that it has read.
-    /// Fails if they may announce a cutover that the record lacks.
+    /// Fails if they may announce a cutover that the record lacks, with [`UnindexedBlocks`] if too few nodes know.
     /// Returns whether it skipped any. A node's older blocks can end at a gap, which needs another call.
     pub async fn skip_pruned_blocks(&self) -> Result<bool> {
+        self.skip_blocks(false).await
+    }
+
+    /// Like [`Self::skip_pruned_blocks`], on the user's further word that the key has no successor. Fails unless
+    /// that call would fail with [`UnindexedBlocks`].
+    pub async fn skip_unindexed_blocks(&self) -> Result<bool> {
+        self.skip_blocks(true).await
+    }
+
+    async fn skip_blocks(&self, assumes_no_successor: bool) -> Result<bool> {
         let state_file = &self.log.state_file;
         let next_height = state_file.get_next_height().await?;
         let height = find_first_height(&self.log.client, next_height).await?;
-        check_skipped_announcement(&self.log.client, state_file, next_height..height).await?;
+        match check_skipped_announcement(&self.log.client, state_file, next_height..height).await {
+            Err(error) if assumes_no_successor && error.is::<UnindexedBlocks>() => {}
+            Ok(()) if assumes_no_successor => {
+                bail!("the skip cannot hide a successor, so omit --assume-no-successor")
+            }
+            result => result?,
+        }
         state_file.skip_blocks(height).await?;
         if height > next_height {
             tracing::warn!("skipped blocks {next_height} to {}", height.minus(1));

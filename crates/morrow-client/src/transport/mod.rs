@@ -55,7 +55,7 @@ pub use lookup::Lookup;
 use morrow_api::NodeListError;
 use morrow_crypto::Digest;
 use morrow_types::{FileError, Height, MemberId, Network, ValidatorIndex};
-pub use sender_history::SenderHistory;
+pub use sender_history::{SenderHistory, SenderIndexReader};
 pub use survey::{NodeSurvey, claims_membership};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use morrow_api::proto::validator_client::ValidatorClient;
 use morrow_api::{Claim, proto};
 use morrow_crypto::PublicKey;
 use morrow_types::{Height, LogPosition, TransferPage};
@@ -15,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use tonic::Code;
 
 use super::epoch_tracker::EpochTracker;
+use super::filtered_channel::FilteredChannel;
 use super::listing::{CountOrigin, identify_origin, request_page};
 use super::target::Target;
 use super::{CALL_TIMEOUT, Client, ClientError, Connector, await_response};
@@ -108,7 +110,19 @@ impl Client {
     }
 }
 
-impl Connector {
+/// Queries one node's sender index over one connection.
+pub struct SenderIndexReader<'a> {
+    connector: &'a Connector,
+    channel: ValidatorClient<FilteredChannel>,
+}
+
+impl<'a> SenderIndexReader<'a> {
+    /// It connects at the first query.
+    pub fn new(connector: &'a Connector) -> Self {
+        let channel = connector.open_channel();
+        Self { connector, channel }
+    }
+
     /// Returns the first height in `heights` for which this node does not rule out a transfer of `sender`,
     /// or else their end. The answer is unproven.
     pub async fn find_idle_end(
@@ -116,15 +130,16 @@ impl Connector {
         sender: PublicKey,
         heights: Range<Height>,
     ) -> Result<Height, ClientError> {
-        let (mut channel, mut height) = (self.open_channel(), heights.start);
+        let (mut channel, mut height) = (self.channel.clone(), heights.start);
         while height < heights.end {
             let range = LogPosition::from_height(height)..LogPosition::from_height(heights.end);
             let request = proto::ListTransfersRequest::new(&sender, range, true);
             let response = match await_response(channel.list_transfers(request)).await {
                 Err(reason) if is_missing_block(&reason) => break,
-                result => result.map_err(|reason| self.create_error(reason))?,
+                result => result.map_err(|reason| self.connector.create_error(reason))?,
             };
-            let page = TransferPage::try_from(response).map_err(|it| self.create_error(it))?;
+            let page =
+                TransferPage::try_from(response).map_err(|it| self.connector.create_error(it))?;
             if page.transfer_count > 0 || page.end.height <= height {
                 break;
             }

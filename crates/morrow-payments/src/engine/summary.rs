@@ -32,6 +32,8 @@ pub const MAY_LACK_ANNOUNCEMENT: u32 = 32;
 /// A generation has withdrawn blocks from the key's cutover on. The successor's ids from those can become
 /// valid again, so the key stays retired also while block time is before the cutover.
 pub const HAS_WITHDRAWN_CUTOVER: u32 = 64;
+/// A quorum, or every listed node, has reported no announcement, but some lacked a part of the sender index.
+pub const HAS_ASKED_FOR_ANNOUNCEMENT: u32 = 128;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Summary {

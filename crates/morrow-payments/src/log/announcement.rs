@@ -11,10 +11,10 @@ use morrow_crypto::PublicKey;
 use morrow_types::{Height, Receipt, Transfer, TransferFields};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::pruning::{ADVICE, IndexReport, query_sender_indexes};
+use super::pruning::{ADVICE, IndexAnswer, IndexReport, query_sender_indexes};
 use super::{LogReader, Progress};
 use crate::decision::Attempt;
-use crate::engine::summary::MAY_LACK_ANNOUNCEMENT;
+use crate::engine::summary::{HAS_ASKED_FOR_ANNOUNCEMENT, MAY_LACK_ANNOUNCEMENT};
 use crate::{Order, StateFile, Timestamp};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -30,6 +30,15 @@ pub struct UnreadAnnouncement {
     key: PublicKey,
 }
 
+/// Too few nodes can show that these pruned heights have no announcement of a cutover.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no block was skipped, because too few listed nodes have the sender index of blocks {start} to {last}, which may announce that the key has been replaced. List more validators, or wait until they have fetched it. If the index is lost, and no copy of the key file has ever been passed to `morrow keygen --predecessor`, use --skip-pruned {start} --assume-no-successor",
+    start = .0.start,
+    last = .0.end.minus(1)
+)]
+pub struct UnindexedBlocks(Range<Height>);
+
 /// Fails if a skip of `heights` could hide a cutover from `state_file`. Like the skip, it needs every listed node.
 pub async fn check_skipped_announcement(
     client: &Client,
@@ -39,12 +48,20 @@ pub async fn check_skipped_announcement(
     if heights.is_empty() || state_file.query(|it| Ok(it.has_successor())).await? {
         return Ok(());
     }
-    let queries = query_sender_indexes(client, state_file.account.announcer, heights);
+    let queries = query_sender_indexes(client, state_file.account.announcer, heights.clone());
     let results: Vec<_> = queries.collect().await;
-    for &report in results.iter().flatten() {
-        check_report(state_file, report).context("no block was skipped")?;
+    for answer in results.iter().flatten() {
+        check_report(state_file, answer).context("no block was skipped")?;
     }
-    (results.into_iter()).try_for_each(|it| it.map(drop).context(ADVICE))
+    let answers: Vec<_> = results.into_iter().collect::<Result<_>>().context(ADVICE)?;
+    // A list that is shorter than a quorum proves nothing in any case.
+    let min_count = match client.get_network() {
+        network if answers.len() < network.quorum => 1,
+        network => network.get_honest_threshold(),
+    };
+    let covering = answers.iter().filter(|it| it.covers_heights);
+    ensure!(covering.count() >= min_count, UnindexedBlocks(heights));
+    Ok(())
 }
 
 /// Fails if an earlier release has passed an announcement without storing it in `state_file`, or while too few
@@ -54,6 +71,8 @@ pub async fn check_passed_announcement(client: &Client, state_file: &StateFile) 
     let Some(end) = job.await? else {
         return Ok(());
     };
+    let job = state_file.query(|it| Ok(it.get_cursor().has_flag(HAS_ASKED_FOR_ANNOUNCEMENT)));
+    let has_asked = job.await?;
     let (announcer, quorum) = (state_file.account.announcer, client.get_network().quorum);
     let node_count = client.get_connectors().count();
     // This comes first, so that hostile members cannot stop a key that is not replaced.
@@ -68,42 +87,60 @@ pub async fn check_passed_announcement(client: &Client, state_file: &StateFile) 
             Some(end) => timeout_at(end, queries.next()).await.unwrap_or(None),
             None => queries.next().await,
         } {
-            if let Ok(report) = result {
-                check_report(state_file, report)?;
-                reports.push(report.1);
+            if let Ok(answer) = result {
+                check_report(state_file, &answer)?;
+                reports.push(answer.report);
             }
-            if has_enough_reports(&reports, node_count, quorum) {
+            if has_enough_reports(&reports, node_count, quorum, has_asked) {
                 grace_end.get_or_insert(Instant::now() + REPORT_GRACE);
             }
         }
         ensure!(
             grace_end.is_some(),
-            "the state file of an earlier release must first ask whether its key has been replaced, but too few listed nodes answer and have caught up"
+            "the state file of an earlier release must first ask whether its key has been replaced, but too few listed nodes answer and have caught up. Remove any node that is gone for good from the list"
         );
         if reports != vec![IndexReport::Idle; node_count] {
+            if !has_asked && count_current_nodes(&reports) >= node_count.min(quorum) {
+                set_cursor_flag(state_file, HAS_ASKED_FOR_ANNOUNCEMENT, true).await?;
+            }
             return Ok(());
         }
     }
-    let job = state_file.execute(|engine| {
-        engine.get_cursor().set_flag(MAY_LACK_ANNOUNCEMENT, false);
+    set_cursor_flag(state_file, MAY_LACK_ANNOUNCEMENT, false).await
+}
+
+async fn set_cursor_flag(state_file: &StateFile, flag: u32, is_set: bool) -> Result<()> {
+    let job = state_file.execute(move |engine| {
+        engine.get_cursor().set_flag(flag, is_set);
         Ok(())
     });
     job.await
 }
 
 /// Returns whether `reports`, of which none has a transfer, permit payments until the next start. A list that
-/// is shorter than a quorum proves nothing in any case, so one of its nodes can answer for it.
-fn has_enough_reports(reports: &[IndexReport], node_count: usize, quorum: usize) -> bool {
-    let current = reports.iter().filter(|it| **it != IndexReport::Behind);
-    current.count() >= node_count.min(quorum)
+/// is shorter than a quorum proves nothing in any case, so one of its nodes can answer for it. If the file
+/// `has_asked` enough nodes before, any node can, because this release passes no further announcement.
+fn has_enough_reports(
+    reports: &[IndexReport],
+    node_count: usize,
+    quorum: usize,
+    has_asked: bool,
+) -> bool {
+    count_current_nodes(reports) >= node_count.min(quorum)
         || (node_count < quorum && reports.contains(&IndexReport::Idle))
+        || (has_asked && !reports.is_empty())
 }
 
-fn check_report(state_file: &StateFile, (url, report): (&str, IndexReport)) -> Result<()> {
+fn count_current_nodes(reports: &[IndexReport]) -> usize {
+    let current = reports.iter().filter(|it| **it != IndexReport::Behind);
+    current.count()
+}
+
+fn check_report(state_file: &StateFile, answer: &IndexAnswer) -> Result<()> {
     ensure!(
-        report != IndexReport::HasTransfer,
+        answer.report != IndexReport::HasTransfer,
         UnreadAnnouncement {
-            node_url: url.to_owned(),
+            node_url: answer.node_url.to_owned(),
             key: state_file.get_sender(),
         }
     );
@@ -225,7 +262,13 @@ mod tests {
             (&[Incomplete; 3], 4, true),
             (&[Idle], 2, true),
         ] {
-            assert_eq!(has_enough_reports(reports, node_count, 3), expected);
+            assert_eq!(has_enough_reports(reports, node_count, 3, false), expected);
         }
+    }
+
+    #[test]
+    fn node_that_has_answered_once_is_not_needed_again() {
+        assert!(has_enough_reports(&[Incomplete], 2, 3, true));
+        assert!(!has_enough_reports(&[], 2, 3, true));
     }
 }

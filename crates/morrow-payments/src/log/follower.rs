@@ -35,7 +35,7 @@ const MAX_BLOCKS_PER_COMMIT: u64 = 256;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "no validator provides block {0}, which may hold a payment that the state file lacks. If it is pruned, run `morrow reconcile` with --archive, or, if this file was never restored from a backup, no other copy was used and the key file has any replacement of the key, with --skip-pruned {0}"
+    "no validator provides block {0}, which may hold a payment that the state file lacks. If it is pruned, run `morrow reconcile` with --archive, or, if this file was never restored from a backup and no other copy was used, with --skip-pruned {0}"
 )]
 struct BlockUnavailable(Height);
 

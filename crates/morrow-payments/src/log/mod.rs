@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-pub use announcement::check_skipped_announcement;
+pub use announcement::{UnindexedBlocks, check_skipped_announcement};
 use anyhow::{Result, anyhow, bail};
 use continuity::{is_refusal, search_for_lost_blocks};
 use follower::LogFollower;

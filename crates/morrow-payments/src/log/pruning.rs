@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::stream::{FuturesUnordered, Stream, StreamExt, TryStreamExt};
-use morrow_client::{Client, Connector, OBSERVER_INDEX};
+use morrow_client::{Client, ClientError, Connector, OBSERVER_INDEX, SenderIndexReader};
 use morrow_crypto::PublicKey;
 use morrow_types::Height;
 use tokio::time::timeout;
 
 const GAP_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const INDEX_QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each search for the end of a gap in an index takes about 25 round trips.
+const MAX_GAP_SEARCH_COUNT: usize = 2;
 pub const ADVICE: &str = "no block was skipped, because a listed node may still have it. Run the same command again, or remove a node that is gone for good from the list";
 
 /// What a node reports about its blocks from some height on.
@@ -60,12 +62,19 @@ pub enum IndexReport {
     Behind,
 }
 
+pub struct IndexAnswer<'a> {
+    pub node_url: &'a str,
+    pub report: IndexReport,
+    /// Whether the node has ruled out a transfer at each of the requested heights.
+    pub covers_heights: bool,
+}
+
 /// Asks every listed node for a transfer of `sender` in or before `heights`, which may be pruned.
 pub fn query_sender_indexes(
     client: &Client,
     sender: PublicKey,
     heights: Range<Height>,
-) -> impl Stream<Item = Result<(&str, IndexReport)>> + Unpin {
+) -> impl Stream<Item = Result<IndexAnswer<'_>>> + Unpin {
     let queries = FuturesUnordered::new();
     for connector in client.get_connectors() {
         let query = timeout(
@@ -73,14 +82,8 @@ pub fn query_sender_indexes(
             query_index(connector, sender, heights.clone()),
         );
         let url = connector.get_url();
-        queries.push(async move {
-            Ok((
-                url,
-                query
-                    .await
-                    .with_context(|| format!("{url} has not answered"))??,
-            ))
-        });
+        queries
+            .push(async move { (query.await).with_context(|| format!("{url} has not answered"))? });
     }
     queries
 }
@@ -89,34 +92,70 @@ async fn query_index(
     connector: &Connector,
     sender: PublicKey,
     heights: Range<Height>,
-) -> Result<IndexReport> {
+) -> Result<IndexAnswer<'_>> {
     let status = connector.get_status().await?;
-    let mut unindexed_height = heights.end;
-    // The index may lack the first heights of the log.
-    for start in [Height(1), heights.start] {
-        // A node refuses alike if it has a pruned transfer and if it lacks the index. An unused sender
-        // tells the two apart.
-        let unused = PublicKey(rand::random());
-        let end = connector.find_idle_end(unused, start..heights.end).await?;
-        if connector.find_idle_end(sender, start..end).await? < end {
-            return Ok(IndexReport::HasTransfer);
+    let reader = SenderIndexReader::new(connector);
+    let find_idle_end = |sender, heights| reader.find_idle_end(sender, heights);
+    let gaps = list_index_gaps(find_idle_end, sender, heights.clone()).await?;
+    let report = match gaps.as_deref() {
+        None => IndexReport::HasTransfer,
+        Some([]) => IndexReport::Idle,
+        Some([first_gap, ..]) => {
+            // An observer also counts the blocks that all of its sources have pruned as missing.
+            let has_permanent_gap = status.validator_index == OBSERVER_INDEX
+                && status.is_ready
+                && connector.reports_pruned_block(first_gap.start).await;
+            let is_behind = (status.missing_block_count > 0 && !has_permanent_gap)
+                || Height(status.durable_height) < heights.end.minus(1);
+            if is_behind {
+                IndexReport::Behind
+            } else {
+                IndexReport::Incomplete
+            }
         }
-        if (start, end) == (Height(1), heights.end) {
-            return Ok(IndexReport::Idle);
-        }
-        unindexed_height = unindexed_height.min(end);
-    }
-    // An observer also counts the blocks that all of its sources have pruned as missing.
-    let has_permanent_gap = status.validator_index == OBSERVER_INDEX
-        && status.is_ready
-        && connector.reports_pruned_block(unindexed_height).await;
-    let is_behind = (status.missing_block_count > 0 && !has_permanent_gap)
-        || Height(status.durable_height) < heights.end.minus(1);
-    Ok(if is_behind {
-        IndexReport::Behind
-    } else {
-        IndexReport::Incomplete
+    };
+    Ok(IndexAnswer {
+        node_url: connector.get_url(),
+        report,
+        covers_heights: gaps.is_some_and(|gaps| gaps.iter().all(|it| it.end <= heights.start)),
     })
+}
+
+/// Returns the ranges below `heights.end` for which a node does not rule out a transfer of `sender`, or `None` if
+/// it has one. The index can have a part of such a range. See [`SenderIndexReader::find_idle_end`].
+async fn list_index_gaps<F: Future<Output = Result<Height, ClientError>>>(
+    find_idle_end: impl Fn(PublicKey, Range<Height>) -> F,
+    sender: PublicKey,
+    heights: Range<Height>,
+) -> Result<Option<Vec<Range<Height>>>> {
+    // A node refuses alike if it has a pruned transfer and if it lacks the index. An unused sender
+    // tells the two apart.
+    let unused = PublicKey(rand::random());
+    let (mut gaps, mut start) = (Vec::new(), Height(1));
+    loop {
+        let end = find_idle_end(unused, start..heights.end).await?;
+        if find_idle_end(sender, start..end).await? < end {
+            return Ok(None);
+        }
+        if end == heights.end {
+            return Ok(Some(gaps));
+        }
+        start = if end < heights.start {
+            heights.start
+        } else {
+            heights.end
+        };
+        let mut unindexed = end;
+        while gaps.len() < MAX_GAP_SEARCH_COUNT && unindexed.plus(1) < start {
+            let middle = Height(unindexed.0.midpoint(start.0));
+            if find_idle_end(unused, middle..middle.plus(1)).await? > middle {
+                start = middle;
+            } else {
+                unindexed = middle;
+            }
+        }
+        gaps.push(end..start);
+    }
 }
 
 /// Succeeds if some node answers, and none that does stores `height`. Returns whether all have answered.
@@ -185,4 +224,38 @@ async fn query_node<'a>(
         first_height,
         is_complete: status.missing_block_count == 0,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SENDER: PublicKey = PublicKey([1; 32]);
+
+    /// The node's index lacks `gap`, and the skip is of the heights from 10 up to 20.
+    fn search_index(gap: Range<u64>, transfer_height: u64) -> Option<Vec<Range<Height>>> {
+        let find_idle_end = |sender, heights: Range<Height>| {
+            let is_refused =
+                |it: &u64| gap.contains(it) || (sender, *it) == (SENDER, transfer_height);
+            let end = (heights.start.0..heights.end.0).find(is_refused);
+            std::future::ready(Ok(end.map_or(heights.end, Height)))
+        };
+        let search = list_index_gaps(find_idle_end, SENDER, Height(10)..Height(20));
+        futures::executor::block_on(search).unwrap()
+    }
+
+    #[test]
+    fn transfer_is_found_on_either_side_of_any_gap_in_an_index() {
+        for gap in (1..20).flat_map(|start| (start..=20).map(move |end| start..end)) {
+            for height in 1..=20 {
+                let Some(gaps) = search_index(gap.clone(), height) else {
+                    assert!(height < 20 && !gap.contains(&height), "{gap:?} {height}");
+                    continue;
+                };
+                assert!(height == 20 || gap.contains(&height), "{gap:?} {height}");
+                let actual = gaps.iter().flat_map(|it| it.start.0..it.end.0);
+                assert!(actual.eq(gap.clone()), "{gap:?} {gaps:?}");
+            }
+        }
+    }
 }

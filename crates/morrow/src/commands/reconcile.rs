@@ -10,7 +10,7 @@ use morrow_client::{Client, ClientConfig};
 use morrow_crypto::Digest;
 use morrow_payments::{
     AccountName, GenerationStart, LogImport, LogSpan, LostPayment, Omissions, Payer, PayerConfig,
-    Reference, StateFile, Timestamp,
+    Reference, StateFile, Timestamp, UnindexedBlocks,
 };
 use morrow_types::{Height, LogVerifier, TransferId};
 use serde_json::json;
@@ -39,7 +39,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NETWORK_ID")]
     adopt_state: Option<Digest>,
     /// Skip the blocks that every listed node has pruned, from this first unread one on. You confirm
-    /// that no other state file paid in them, and that the key file has any replacement of the key
+    /// that no other state file paid in them
     #[arg(
         long,
         value_name = "HEIGHT",
@@ -47,6 +47,10 @@ pub struct Arguments {
         conflicts_with = "offline"
     )]
     skip_pruned: Option<u64>,
+    /// Skip them although the listed nodes lack their sender index. You confirm that no copy of the key file
+    /// has been passed to `keygen --predecessor`
+    #[arg(long, requires = "skip_pruned")]
+    assume_no_successor: bool,
     /// Skip them, or switch the network, although a gateway's attempt log is missing. You confirm that its
     /// last requests are repeated only if your ledger lacks them
     #[arg(long, requires = "needs_attempts")]
@@ -145,7 +149,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
             if let Some(height) = arguments.skip_pruned.map(Height) {
                 let is_ignored =
                     arguments.ignore_unrecorded_attempts && arguments.switch_network.is_none();
-                skip_blocks(&client, &state_files, height, is_ignored).await?;
+                skip_blocks(
+                    &client,
+                    &state_files,
+                    height,
+                    is_ignored,
+                    arguments.assume_no_successor,
+                )
+                .await?;
             }
             create_payer(&client, &state_file).read_log().await?;
             for predecessor in &state_files[1..] {
@@ -218,6 +229,7 @@ async fn skip_blocks(
     state_files: &[&StateFile],
     first_skipped: Height,
     ignores_unrecorded_attempts: bool,
+    assumes_no_successor: bool,
 ) -> Result<()> {
     let (mut heights, mut blocked) = (Vec::new(), Vec::new());
     for state_file in state_files {
@@ -244,22 +256,37 @@ async fn skip_blocks(
     if ignores_unrecorded_attempts {
         confirm_in_any(&blocked, StateFile::ignore_unrecorded_attempts).await?;
     }
-    for state_file in blocked {
-        skip_all_gaps(client, state_file).await?;
+    // Only the first can lack a successor.
+    for (index, state_file) in blocked.into_iter().enumerate() {
+        skip_all_gaps(client, state_file, assumes_no_successor && index == 0).await?;
     }
     Ok(())
 }
 
-async fn skip_all_gaps(client: &Client, state_file: &StateFile) -> Result<()> {
+async fn skip_all_gaps(
+    client: &Client,
+    state_file: &StateFile,
+    assumes_no_successor: bool,
+) -> Result<()> {
     let create_payer = || create_payer(client, state_file);
-    create_payer().skip_pruned_blocks().await?;
+    match assumes_no_successor {
+        true => create_payer().skip_unindexed_blocks().await?,
+        false => create_payer().skip_pruned_blocks().await?,
+    };
     // The oldest blocks that remain can end at a gap, which needs another skip.
     loop {
         let payer = create_payer();
         let Err(error) = payer.read_log().await else {
             return Ok(());
         };
-        if !payer.skip_pruned_blocks().await.unwrap_or(false) {
+        let has_skipped = match payer.skip_pruned_blocks().await {
+            Err(cause) if cause.is::<UnindexedBlocks>() => match assumes_no_successor {
+                true => payer.skip_unindexed_blocks().await?,
+                false => return Err(cause),
+            },
+            result => result.unwrap_or(false),
+        };
+        if !has_skipped {
             return Err(error);
         }
     }

@@ -281,11 +281,17 @@ fn outdated_copy_skips_no_announcement() {
     prune_blocks(&mut network, 4, height);
     for (name, ..) in keys {
         let skip = format!("reconcile --directory . --key {name}-copy.key --skip-pruned 1");
-        for flags in [String::new(), network.get_node_flag(1)] {
+        for flags in [
+            String::new(),
+            network.get_node_flag(1),
+            "--assume-no-successor".into(),
+        ] {
             let output = network.run_client(&format!("{skip} {flags}"));
             assert_failure(&output, 1, "has been replaced");
         }
         network.run_script(&format!("cp {name}.key {name}-copy.key"));
+        let output = network.run_client(&format!("{skip} --assume-no-successor"));
+        assert_failure(&output, 1, "omit --assume-no-successor");
         network.run_json(&skip);
     }
 }

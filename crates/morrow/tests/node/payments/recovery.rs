@@ -178,6 +178,10 @@ fn archives_and_receipts_resolve_attempts_in_pruned_blocks() {
     };
     for account in [&paid, &unsent] {
         let flag = account.format_skip_flag(&network);
+        // The validators have no sender index of those blocks, so nothing rules out an announcement.
+        let output = network.run_client(&account.format_command("reconcile", &flag));
+        assert_failure(&output, 1, "--assume-no-successor");
+        let flag = flag + " --assume-no-successor";
         assert_eq!(
             reconcile(account, &flag)["unknown_references"],
             json!(["r1"])
