@@ -252,10 +252,19 @@ pub enum UnknownResult {
         "the key has been replaced at {0}, so only its successor can pay a reference or show that it is unpaid"
     )]
     KeyRetired(Timestamp),
-    #[error("the predecessor {predecessor} pays until {cutover}, and this key only from then on")]
+    #[error(
+        "the predecessor {predecessor} pays until block time {cutover}, and this key not before then"
+    )]
     BeforeCutover {
         predecessor: PublicKey,
         cutover: Timestamp,
+    },
+    #[error(
+        "the cutover of the predecessor {predecessor} was announced only after it had passed. An outdated copy of that key may have signed ids that last until block time {end}, so this key pays from then on"
+    )]
+    LateAnnouncement {
+        predecessor: PublicKey,
+        end: Timestamp,
     },
     #[error(
         "the predecessor {0} has an attempt with an unknown result. Resolve it with `morrow reconcile` for that key"
@@ -275,6 +284,7 @@ impl UnknownResult {
             | Self::TooManyAttempts(_)
             | Self::LogUnavailable(_)
             | Self::BeforeCutover { .. }
+            | Self::LateAnnouncement { .. }
             | Self::WithdrawnId { .. }
             | Self::RequestAfterLatestBlock { .. }
             | Self::SignerFailed(_)

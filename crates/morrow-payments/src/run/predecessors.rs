@@ -17,8 +17,11 @@ pub struct PredecessorLog {
 impl PredecessorLog {
     /// Returns whether the state file has every payment that the key will ever make.
     pub fn is_complete(&self) -> bool {
-        let progress = self.log.watch_progress().borrow().clone();
-        !progress.needs_user() && progress.get_block_time() >= self.get_end(&progress)
+        self.is_complete_at(&self.log.watch_progress().borrow())
+    }
+
+    fn is_complete_at(&self, progress: &Progress) -> bool {
+        !progress.needs_user() && progress.get_block_time() >= self.get_end(progress)
     }
 
     /// Returns whether the log is known to need no announcement of the cutover.
@@ -53,15 +56,18 @@ impl PredecessorLog {
             )
         };
         match progress {
-            _ if self.is_complete() => Ok(()),
+            _ if self.is_complete_at(&progress) => Ok(()),
             _ if progress.needs_user() => Err(UnknownResult::Blocked(describe())),
             Progress {
                 head: Some(_),
                 failure: None,
                 ..
-            } => Err(UnknownResult::BeforeCutover {
-                predecessor,
-                cutover: self.get_end(&progress),
+            } => Err(match self.get_end(&progress) {
+                end if end > self.cutover => UnknownResult::LateAnnouncement { predecessor, end },
+                cutover => UnknownResult::BeforeCutover {
+                    predecessor,
+                    cutover,
+                },
             }),
             _ => Err(UnknownResult::LogUnavailable(describe())),
         }

@@ -245,7 +245,14 @@ fn outdated_copy_repeats_no_payment_of_the_successor() {
 #[test]
 fn successor_pays_only_once_the_ids_from_before_a_late_announcement_have_expired() {
     let network = TestNetwork::start(&SHORT_LIFETIME);
-    let [_, new] = replace_key_without_its_copy(&network);
+    let [old, new] = replace_key_without_its_copy(&network);
+    let output = network.run_client(&(new.format_single("r1", 1) + " --timeout 5"));
+    let message = String::from_utf8(output.stderr).unwrap();
+    let cutover = Timestamp(read_cutover_ms(&network, &old)).to_string();
+    assert!(
+        !message.contains("pays until") || message.contains(&cutover),
+        "{message}"
+    );
     network.run_json(&(new.format_single("r1", 1) + " --receipt receipt.json"));
     let receipt: Value = serde_json::from_slice(&network.read_file("receipt.json")).unwrap();
     let transfers = network.read_ordered_transfers();
