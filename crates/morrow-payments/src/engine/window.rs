@@ -55,7 +55,9 @@ impl Engine {
         // A retired key pays nothing, so only what it has really forgotten matters to its successor.
         let start_ms = (self.summary.reference_window_ms)
             .filter(|_| self.find_passed_cutover(Timestamp(0)).is_none())
-            .map(|window_ms| self.subtract_log_time(latest_ms, window_ms));
+            .map(|window_ms| {
+                self.subtract_log_time(latest_ms, self.get_sending_period_ms(window_ms))
+            });
         let created_ms = origin.get_creation_time().map(|it| it.0);
         let earliest_ms = start_ms.max(self.get_first_known_creation_ms());
         let Some(earliest_ms) = earliest_ms.filter(|it| created_ms < Some(*it)) else {
@@ -66,6 +68,19 @@ impl Engine {
             None => false,
         };
         Ok((!is_listed).then_some(Refusal::OutsideWindow(Timestamp(earliest_ms))))
+    }
+
+    /// Returns for how long after its creation a request is sent. Another copy gives a payment's receipt to each
+    /// request from up to [`MAX_CREATION_LEAD_MS`] after its block, so that time must precede the reference's next
+    /// use. A short window cannot spare this margin.
+    fn get_sending_period_ms(&self, window_ms: u64) -> u64 {
+        let margin_ms = self.account.schedule.get_length_ms() + MAX_CREATION_LEAD_MS;
+        window_ms
+            - if 4 * margin_ms <= window_ms {
+                margin_ms
+            } else {
+                0
+            }
     }
 
     /// Returns whether a loss of `tag` proves that no forgotten payment belongs to a request from

@@ -539,6 +539,25 @@ fn late_payment_from_the_log_answers_no_request_that_was_created_after_it() {
 }
 
 #[test]
+fn long_window_pays_no_request_so_late_that_the_next_use_gets_its_receipt() {
+    let window_ms = 24 * 60 * MINUTE_MS;
+    for remaining_minutes in 0..=12 {
+        let mut scenario = Scenario::new(Some(window_ms));
+        let unused_version = scenario.version.clone();
+        let first = scenario.create_request("rent");
+        scenario.advance_time(window_ms - remaining_minutes * MINUTE_MS);
+        let is_sent = matches!(scenario.send_order(&first), Decision::Send(_));
+        scenario.advance_time(1);
+        scenario.advance_time(remaining_minutes * MINUTE_MS);
+        let second = scenario.create_request("rent");
+        scenario.version = unused_version;
+        let is_answered = matches!(scenario.send_order(&second), Decision::Paid(_));
+        assert!(!is_answered, "remaining_minutes={remaining_minutes}");
+        assert!(is_sent || remaining_minutes <= 10);
+    }
+}
+
+#[test]
 fn repayment_from_the_log_answers_its_request_after_an_outage_below_the_window() {
     let mut scenario = Scenario::new(Some(24 * 60 * MINUTE_MS));
     let request = scenario.create_request("rent");
