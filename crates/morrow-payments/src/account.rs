@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use anyhow::Result;
@@ -41,6 +41,8 @@ pub struct Account {
     pub announcer: PublicKey,
     /// Set once the state file must be in `network.generation`.
     pub requires_generation: AtomicBool,
+    /// Set once the network is known to be for development.
+    pub is_development: AtomicBool,
     /// The highest block in which this process has paid. It outlasts a payer, which a reload replaces.
     pub paid_height: AtomicU64,
     log_gaps: OnceLock<Vec<LogGap>>,
@@ -106,6 +108,7 @@ impl Account {
             tag_key,
             signer,
             requires_generation: AtomicBool::new(false),
+            is_development: AtomicBool::new(false),
             paid_height: AtomicU64::new(0),
             log_gaps: OnceLock::new(),
             in_flight: Mutex::default(),
@@ -140,6 +143,11 @@ impl Account {
     /// key in a token, so that key does not repeat the announcement.
     pub fn get_listed_announcer(&self) -> Option<PublicKey> {
         self.is_external().then_some(self.announcer)
+    }
+
+    /// A development network has none, so that its tests can replace a state file every few seconds.
+    pub fn needs_file_markers(&self) -> bool {
+        !self.is_development.load(Ordering::Relaxed)
     }
 
     pub fn can_sign(&self) -> bool {

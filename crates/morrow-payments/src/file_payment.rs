@@ -53,6 +53,8 @@ pub(crate) struct FileGuard {
     rule: FileRule,
     /// `rule` has seen the earlier entries.
     mark: HistoryMark,
+    /// The end of the latest slot in which a chunk has waited for another state file.
+    wait_end: Option<Timestamp>,
 }
 
 impl FileGuard {
@@ -99,6 +101,11 @@ impl SharedFileGuard {
     pub fn lock_guard(&self) -> MutexGuard<'_, FileGuard> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+
+    /// Returns whether this is the first chunk that waits until `end`.
+    pub fn record_wait(&self, end: Timestamp) -> bool {
+        self.lock_guard().wait_end.replace(end) != Some(end)
+    }
 }
 
 /// A file whose rows are checked.
@@ -144,6 +151,7 @@ impl<'a> FilePayment<'a> {
                 checked.iter().flat_map(Chunk::iter_open_orders),
             ),
             mark: state_file.query(|it| Ok(it.get_history_mark())).await?,
+            wait_end: None,
         };
         let mut file = Self {
             payer,

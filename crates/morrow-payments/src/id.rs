@@ -45,6 +45,16 @@ impl TagKey {
         SigningKey::from_seed(hash_parts(&[&*self.0, &[5]]).0)
     }
 
+    /// Returns the key that sends the markers of files.
+    pub fn derive_marker_key(&self) -> SigningKey {
+        SigningKey::from_seed(hash_parts(&[&*self.0, &[6]]).0)
+    }
+
+    /// Returns the tag of the marker at `index` in any slot.
+    pub fn derive_marker_tag(&self, index: u64) -> Tag {
+        self.hash_text(7, &index.to_string())
+    }
+
     /// Returns the tag of a normalized reference, which all of its spellings share.
     pub fn derive_tag(&self, normalized: &str) -> Tag {
         self.hash_text(0, normalized)

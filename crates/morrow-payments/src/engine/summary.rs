@@ -15,6 +15,7 @@ use super::trust::{GenerationStart, StoredTrust};
 use crate::Timestamp;
 use crate::id::Tag;
 use crate::rotation::{Announcement, LateTransfers, Retirement};
+use crate::run::FileMarkers;
 
 /// Every process that reads the log must store the receipts, because it moves the cursor for a
 /// gateway too.
@@ -86,6 +87,7 @@ pub struct Summary {
     /// Up to this block time, an earlier release has read the log without a reference window. It kept only the
     /// first payment of a reference that another copy had forgotten.
     pub reuse_ignored_until_ms: u64,
+    pub file_markers: FileMarkers,
     /// The rows that a file has sent, with its creation time, until a run has paid all of that file.
     #[borsh(serialize_with = "encode_files", deserialize_with = "decode_files")]
     pub unfinished_rows: RangeMap<u64, Timestamp>,
@@ -267,6 +269,7 @@ impl Summary {
             successor_window_ms: None,
             replacing_generations: Vec::new(),
             reuse_ignored_until_ms: 0,
+            file_markers: FileMarkers::default(),
             unfinished_rows: RangeMap::new(),
             retirement: None,
             tag_key_fingerprint: None,

@@ -1,6 +1,7 @@
 //! One call that pays orders: it consults the state file, records each attempt, and then sends it.
 
 mod deadlines;
+mod file_markers;
 mod pass;
 mod predecessors;
 mod sending;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+pub use file_markers::FileMarkers;
 use morrow_types::Receipt;
 pub use pass::{Pass, PassInput};
 pub use predecessors::PredecessorLog;
@@ -98,6 +100,15 @@ impl<'a> PaymentRun<'a> {
             self.announce_cutovers(&[self.log], started_at).await;
             self.check_deadline_support().await?;
             self.decide_orders(Pass::Send).await?;
+            // The future is large, and only a file needs it.
+            if self.file_guard.is_some()
+                && self.log.state_file.account.needs_file_markers()
+                && self.has_open_orders()
+                && !Box::pin(self.order_file_marker(&mut started_at)).await?
+            {
+                attempt_count += 1;
+                continue;
+            }
             let open_count = self.list_open_indexes().len();
             let signing_time = self.send_attempts(started_at + OUTCOME_GRACE).await?;
             started_at += signing_time;

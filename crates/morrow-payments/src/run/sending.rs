@@ -206,7 +206,7 @@ impl PaymentRun<'_> {
         Ok(())
     }
 
-    fn report_unknown(&mut self, index: usize, cause: UnknownCause) {
+    pub(super) fn report_unknown(&mut self, index: usize, cause: UnknownCause) {
         let Attempt {
             id, needs_proof, ..
         } = self.attempts[&index];

@@ -194,7 +194,7 @@ impl StateFile {
 
     /// Like [`Self::synchronize_trust`], and must precede it. It also keeps the reference window from
     /// counting the time that each generation of `genesis` has withdrawn. On a production network, it marks
-    /// a copied file as a backup.
+    /// a copied file as a backup, and on any other it disables the markers of payment files.
     pub async fn synchronize_genesis(&self, genesis: &Genesis) -> Result<()> {
         let gaps = genesis.generations.iter().map(|signed| {
             let kept = signed.generation.get_kept_header();
@@ -205,6 +205,10 @@ impl StateFile {
             }
         });
         self.account.set_log_gaps(gaps.collect());
+        (self.account.is_development).store(
+            !genesis.is_production(),
+            std::sync::atomic::Ordering::Relaxed,
+        );
         let identity = Some(self.identity);
         let is_copy = move |engine: &mut Engine| Ok(engine.summary.file_identity != identity);
         if genesis.is_production() && self.query(is_copy).await? {

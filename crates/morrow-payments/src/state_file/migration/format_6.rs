@@ -59,6 +59,7 @@ pub fn migrate_format_6(connection: &Connection, account: &Account) -> Result<()
         new.successor_window_ms,
         new.replacing_generations,
         cursor_ms.filter(|_| prefix.7.is_none()).unwrap_or(0),
+        new.file_markers,
     );
     write_root(connection, &[&encode(&(prefix, added)), rest].concat())?;
     create_missing_tables(connection)?;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use morrow_payments::{FilePayment, Order, Origin, Payer, Payment};
+use morrow_payments::{FilePayment, Order, Origin, Payer, Payment, PaymentStatus};
+use morrow_types::Genesis;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -142,17 +143,20 @@ fn backup_sends_no_rewriting_of_a_row_that_its_original_has_in_flight() {
     account.assert_paid(&network, [1]);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_two_state_files_that_send_together_pay_no_rewriting() {
-    let network = TestNetwork::start(&[]);
+/// Two state files send a row and its rewriting while no block is ordered. Returns the number of payments.
+fn send_rewritings_together(is_development: bool) -> usize {
+    let network = TestNetwork::start(&["--transfer-lifetime-ms", "60000"]);
     let account = (0..)
         .map(|index| Account::generate(&network, &format!("bank-{index}")))
-        .find(|it| it.get_remaining_slot_ms(&network) > 200_000)
+        .find(|it| it.get_remaining_slot_ms(&network) > 80_000)
         .unwrap();
     let signal_validators = |signal| (0..2).for_each(|it| network.signal_validator(it, signal));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let payers = ["first.state", "second.state"].map(|it| create_payer(&network, &account, it));
+        let genesis = Genesis::load(&network.get_genesis_path()).unwrap().0;
+        for payer in payers.iter().filter(|_| is_development) {
+            (payer.get_state_file().synchronize_genesis(&genesis).await).unwrap();
+        }
         let first = check_equal_rows(&payers[0], &account, &["INV-1"]).await;
         let second = check_equal_rows(&payers[1], &account, &["1"]).await;
         let payments = [&first, &second].map(|it| it.pay_chunk(&it.get_chunks()[0]));
@@ -175,8 +179,47 @@ fn known_issue_two_state_files_that_send_together_pay_no_rewriting() {
             .0
             .unwrap();
     });
-    let amounts = account.list_amounts(&network.read_ordered_transfers());
-    assert!(amounts.len() == 1, "known issue: the row is paid twice");
+    account
+        .list_amounts(&network.read_ordered_transfers())
+        .len()
+}
+
+#[test]
+fn two_state_files_that_send_together_pay_no_rewriting() {
+    assert_eq!(send_rewritings_together(false), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_two_state_files_without_markers_pay_no_rewriting() {
+    assert!(
+        send_rewritings_together(true) == 1,
+        "known issue: the row is paid twice"
+    );
+}
+
+#[test]
+fn only_another_state_file_waits_for_the_slot_of_a_marker() {
+    let network = TestNetwork::start(&["--transfer-lifetime-ms", "60000"]);
+    let account = (0..)
+        .map(|index| Account::generate(&network, &format!("bank-{index}")))
+        .find(|it| it.get_remaining_slot_ms(&network) > 80_000)
+        .unwrap();
+    let (mut ids, references) = (Vec::new(), ["a", "b", "c", "d", "e", "f"]);
+    for (name, row_count) in [("first.state", 3), ("first.state", 5), ("second.state", 6)] {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let payer = create_payer(&network, &account, name);
+            let file = check_equal_rows(&payer, &account, &references[..row_count]).await;
+            let payments = file.get_chunks().iter().map(|it| file.pay_chunk(it));
+            let statuses = futures::future::try_join_all(payments).await.unwrap();
+            let PaymentStatus::Paid { settlement, .. } = statuses[row_count - 1][0] else {
+                panic!("{statuses:?}");
+            };
+            ids.push(settlement.id.get_created_ms());
+        });
+    }
+    assert!(ids[0] == ids[1] && ids[1] < ids[2], "{ids:?}");
+    account.assert_paid(&network, [1; 6]);
 }
 
 #[test]
