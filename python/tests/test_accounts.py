@@ -66,6 +66,19 @@ def test_cutover_gives_each_id_to_one_key(tmp_path: Path, is_old: bool) -> None:
         sign_at(31_000 if is_old else 30_999)
 
 
+@pytest.mark.parametrize("version", [2, 3, 4])
+def test_successor_of_a_key_in_a_token_has_format_3(tmp_path: Path, version: int) -> None:
+    path = tmp_path / "bank.key"
+    link = {"public_key": "ab" * 32, "cutover_ms": 1000, "key_file": "a", "state_file": "b"}
+    signature = {"public_key": "ab" * 32, "signature": "cd" * 64}
+    rotation = {"predecessors": [link], "successor": None, "tag_signatures": [signature]}
+    fields = {"format_version": version, "rotation": rotation}
+    path.touch(0o600)
+    path.write_text(json.dumps(json.loads((FIXTURES / "bank.key").read_text()) | fields))
+    with nullcontext() if version == 3 else pytest.raises(MorrowError, match="expected 3"):
+        SigningKey.load(path)
+
+
 @pytest.mark.parametrize("offset_ms", [-1000, 60_000])
 def test_successor_signs_its_own_ids_from_the_cutover_on(tmp_path: Path, offset_ms: int) -> None:
     network, path = Network.load(FIXTURES / "genesis.json"), tmp_path / "bank.key"

@@ -96,11 +96,18 @@ class Record:
 
     @classmethod
     def parse(
-        cls, name: str, text: str, required: str, extension: str = "", optional: str = ""
+        cls,
+        name: str,
+        text: str,
+        required: str,
+        extension: str = "",
+        optional: str = "",
+        nested_extension: str = "",
     ) -> "Record":
         """Parses a file's top-level object, which also has `format_version`.
 
-        A file has the field `extension` exactly if it is of the second version.
+        A file has the field `extension` exactly if it is of the second version or later, and that
+        object has `nested_extension` exactly if the file is of the third.
         """
         try:
             value = json.loads(text.removeprefix("\ufeff"), object_pairs_hook=_build_object)
@@ -108,6 +115,8 @@ class Record:
             raise FormatError(f"{name} is not valid JSON: {error}") from None
         record = cls(name, value, f"format_version {required}", f"{extension} {optional}")
         expected = FORMAT_VERSION + record.has_field(extension)
+        if nested_extension and record.has_field(extension):
+            expected += record.get_record(extension, "", ANY_FIELDS).has_field(nested_extension)
         if (version := record.get_integer("format_version", 32)) != expected:
             raise FormatError(f"{name}.format_version is {version}, expected {expected}")
         return record

@@ -38,12 +38,18 @@ class SigningKey:
         mode = stat.S_IMODE(Path(path).stat().st_mode)
         if os.name == "posix" and mode & 0o077:
             raise MorrowError(f"{path} holds a secret but has mode {mode:o}; run `chmod 600` on it")
-        record = Record.parse("key file", read_text_file(path), "public_key secret_key", "rotation")
+        record = Record.parse(
+            "key file",
+            read_text_file(path),
+            "public_key secret_key",
+            "rotation",
+            nested_extension="tag_signatures",
+        )
         key = cls(record.get_bytes("secret_key", 32))
         if key.public_key != record.get_bytes("public_key", 32):
             raise FormatError(f"public_key does not match secret_key in {path}")
         if record.has_field("rotation"):
-            rotation = record.get_record("rotation", "predecessors", "successor")
+            rotation = record.get_record("rotation", "predecessors", "successor tag_signatures")
             key._id_start_times_ms = _read_cutovers(rotation)
         return key
 
