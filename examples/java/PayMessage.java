@@ -355,8 +355,10 @@ record Message(String id, String definition, List<Payment> payments) {
         var payments = new ArrayList<Payment>();
         var uetrs = new HashSet<String>();
         BigDecimal total = BigDecimal.ZERO;
+        // A search among the body's children visits every transaction.
+        Element header = Xml.findElement(body, "GrpHdr").orElseThrow(() -> createError("the message lacks GrpHdr"));
         for (Element transaction : Xml.listChildren(body, "CdtTrfTxInf")) {
-            Payment payment = parsePayment(type, transaction, findReceiver);
+            Payment payment = parsePayment(type, header, transaction, findReceiver);
             require(uetrs.add(payment.uetr()), "UETR " + payment.uetr() + " occurs twice");
             payments.add(payment);
             total = total.add(new BigDecimal(Xml.getText(transaction, "IntrBkSttlmAmt")));
@@ -417,7 +419,7 @@ record Message(String id, String definition, List<Payment> payments) {
         }
     }
 
-    private static Payment parsePayment(String type, Element transaction,
+    private static Payment parsePayment(String type, Element header, Element transaction,
             UnaryOperator<String> findReceiver) throws Exception {
         String uetr = Xml.getText(transaction, "PmtId/UETR").toLowerCase(Locale.ROOT);
         // UUID.fromString would pad a truncated UETR, which is then another reference.
@@ -429,28 +431,28 @@ record Message(String id, String definition, List<Payment> payments) {
         String endToEndId = Xml.getText(transaction, "PmtId/EndToEndId").replaceAll("\\s+", " ");
         require(endToEndId.matches("\\P{Cntrl}{1,35}"),
                 "the EndToEndId of UETR " + uetr + " is not 1 to 35 printable characters");
-        checkSettlementTerms(uetr, transaction);
-        return new Payment(uetr, endToEndId, findReceiver.apply(describeNextAgent(transaction)),
+        checkSettlementTerms(uetr, header, transaction);
+        return new Payment(uetr, endToEndId, findReceiver.apply(describeNextAgent(header, transaction)),
                 toMinorUnits(amount, currency), currency,
                 type + " sha256:" + hashTransaction(uetr, transaction),
-                findSettlementTime(transaction, "RjctTm"));
+                findSettlementTime(header, transaction, "RjctTm"));
     }
 
     /** A transfer is final, so it must be due, and no other message may carry its funds. */
-    private static void checkSettlementTerms(String uetr, Element transaction) {
-        var method = Xml.findText((Element) transaction.getParentNode(), "GrpHdr/SttlmInf/SttlmMtd");
+    private static void checkSettlementTerms(String uetr, Element header, Element transaction) {
+        var method = Xml.findText(header, "SttlmInf/SttlmMtd");
         require(!method.equals(Optional.of("COVE")), "SttlmMtd is COVE, so a pacs.009 moves the funds");
         // A date has no time zone, so the hub's own applies. -Duser.timezone changes it.
         ZoneId zone = ZoneId.systemDefault();
-        findSettlementDate(transaction).ifPresent(date -> require(!date.isAfter(LocalDate.now(zone)),
+        findSettlementDate(header, transaction).ifPresent(date -> require(!date.isAfter(LocalDate.now(zone)),
                 "the IntrBkSttlmDt " + date + " of UETR " + uetr + " is in the future in time zone " + zone));
-        findSettlementTime(transaction, "FrTm").ifPresent(time -> require(!time.isAfter(Instant.now()),
+        findSettlementTime(header, transaction, "FrTm").ifPresent(time -> require(!time.isAfter(Instant.now()),
                 "the FrTm " + time + " of UETR " + uetr + " is in the future"));
     }
 
-    private static Optional<LocalDate> findSettlementDate(Element transaction) {
+    private static Optional<LocalDate> findSettlementDate(Element header, Element transaction) {
         return Xml.findText(transaction, "IntrBkSttlmDt")
-                .or(() -> Xml.findText((Element) transaction.getParentNode(), "GrpHdr/IntrBkSttlmDt"))
+                .or(() -> Xml.findText(header, "IntrBkSttlmDt"))
                 .map(date -> {
                     try {
                         return LocalDate.parse(date, DateTimeFormatter.ISO_DATE);
@@ -461,9 +463,9 @@ record Message(String id, String definition, List<Payment> payments) {
     }
 
     /** Returns a time of SttlmTmReq on the settlement date. Both are in the message, so a rerun has the same. */
-    private static Optional<Instant> findSettlementTime(Element transaction, String name) {
+    private static Optional<Instant> findSettlementTime(Element header, Element transaction, String name) {
         return Xml.findText(transaction, "SttlmTmReq/" + name).map(time -> {
-            LocalDate date = findSettlementDate(transaction)
+            LocalDate date = findSettlementDate(header, transaction)
                     .orElseThrow(() -> createError(name + " needs an IntrBkSttlmDt"));
             try {
                 return OffsetTime.parse(time).atDate(date).toInstant();
@@ -474,9 +476,9 @@ record Message(String id, String definition, List<Payment> payments) {
     }
 
     /** Returns the BIC of the next bank in the payment chain, or else all that identifies it. */
-    private static String describeNextAgent(Element transaction) {
+    private static String describeNextAgent(Element header, Element transaction) {
         Element agent = Xml.findElement(transaction, "InstdAgt")
-                .or(() -> Xml.findElement((Element) transaction.getParentNode(), "GrpHdr/InstdAgt"))
+                .or(() -> Xml.findElement(header, "InstdAgt"))
                 .or(() -> Xml.findElement(transaction, "IntrmyAgt1"))
                 .or(() -> Xml.findElement(transaction, "CdtrAgt"))
                 .or(() -> Xml.findElement(transaction, "Cdtr"))

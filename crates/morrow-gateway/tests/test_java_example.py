@@ -84,6 +84,12 @@ def create_message(amounts: Iterable[int]) -> str:
     return head + "".join(transactions) + tail
 
 
+def test_large_message_is_parsed_in_linear_time(hub: Hub) -> None:
+    """A search for GrpHdr in each transaction took over ten minutes."""
+    message = create_message([1] * 60_000).replace("<NbOfTxs>60000", "<NbOfTxs>1")
+    assert "there are 60000 CdtTrfTxInf" in hub.pay_message(message).stderr
+
+
 def test_message_is_paid_once_with_its_digest(hub: Hub) -> None:
     first = hub.pay_message(PACS_008, RECEIVER)
     assert first.returncode == 0, first.stderr
