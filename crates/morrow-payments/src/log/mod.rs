@@ -169,6 +169,21 @@ impl LogReader {
         receiver.clone()
     }
 
+    /// Replaces the follower with one that has read up to `head`, and stops there.
+    #[cfg(test)]
+    pub fn set_head(&self, head: Head) {
+        let (sender, receiver) = watch::channel(Progress {
+            head: Some(head),
+            ..Progress::default()
+        });
+        let task = tokio::spawn(async move { sender.closed().await });
+        assert!(
+            self.follower
+                .set((receiver, AbortOnDropHandle::new(task)))
+                .is_ok()
+        );
+    }
+
     /// Fails if the network may have lost the record's payments. It does while no node answers,
     /// because a process that was cut off through a whole recovery sees only an outage.
     pub async fn check_recorded_payments(&self) -> Result<()> {

@@ -325,6 +325,34 @@ mod tests {
         assert!(reloaded.read_past_payments().await.is_err());
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn payment_waits_only_if_the_next_block_is_in_the_next_slot() {
+        for (margin_ms, age_percent, expected) in
+            [(1, 0, true), (1, 99, true), (0, 0, false), (1, 100, false)]
+        {
+            let (payer, _listener, _directory) = create_payer();
+            let mut run = payer.create_run([create_order("a")].into());
+            let interval_ms = payer.get_client().get_parameters().block_interval_ms;
+            let slot_end_ms = payer.get_state_file().account.schedule.get_start_ms(1000);
+            let header = morrow_types::LogHeader {
+                timestamp_ms: slot_end_ms - interval_ms - margin_ms,
+                ..borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap()
+            };
+            run.log.set_head(crate::log::Head {
+                header,
+                received_at: Instant::now(),
+                is_new: true,
+                gaps: Default::default(),
+            });
+            tokio::time::advance(Duration::from_millis(interval_ms * age_percent / 100)).await;
+            let is_sent = run.wait_for_slot(Instant::now()).await.unwrap();
+            assert_eq!(
+                is_sent, expected,
+                "margin_ms={margin_ms} age_percent={age_percent}"
+            );
+        }
+    }
+
     #[tokio::test]
     async fn unconfirmed_expiry_leaves_the_order_open_until_the_log_has_passed_its_id() {
         let (payer, _listener, _directory) = create_payer();

@@ -844,7 +844,7 @@ fn known_issue_backup_repays_no_withdrawn_id_from_a_block_time_that_was_ahead() 
     );
 }
 
-/// The simulated validators have no sender index, which would refuse the skip.
+/// The skip is that of an earlier release, and the simulated validators have no sender index that shows it.
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_copy_that_skips_the_announcement_stops_at_the_cutover() {

@@ -157,34 +157,6 @@ impl TestNetwork {
 }
 
 #[test]
-fn last_block_of_a_slot_orders_new_payments() {
-    let mut network = TestNetwork::reserve();
-    network.read_output(&format!(
-        "init --directory . --base-port {} --block-interval-ms 4000 --transfer-lifetime-ms 30000",
-        network.base_port
-    ));
-    network.start_validators(0..VALIDATOR_COUNT);
-    let mut accounts = (0..).map(|index| Account::generate(&network, &format!("bank-{index}")));
-    // The slot's last two blocks must come a little over 7 s and 3 s before its end.
-    let blocks = network.run_json("follow --directory . --from-height 3 --to-height 3");
-    let block_ms = blocks[0]["timestamp_ms"].as_u64().unwrap();
-    let ends_soon = |account: &Account| {
-        (8_000..20_000).contains(&account.get_remaining_slot_ms(&network))
-            && (3000..3700).contains(&((account.get_slot_end_ms(&network) - block_ms) % 4000))
-    };
-    let account = accounts.find(ends_soon).unwrap();
-    let slot_end_ms = account.get_slot_end_ms(&network);
-    let gateway = GatewayProcess::start(&network, &account, "");
-    wait_for_time(slot_end_ms - 6500);
-    let receipt = gateway.client.pay_until_acknowledged(1..=1).remove(0);
-    let timestamp_ms = receipt["header"]["timestamp_ms"].as_u64().unwrap();
-    assert!(
-        timestamp_ms < slot_end_ms,
-        "timestamp_ms={timestamp_ms}, slot_end_ms={slot_end_ms}"
-    );
-}
-
-#[test]
 fn connection_closes_after_a_body_without_a_token() {
     let network = TestNetwork::start(&[]);
     let gateway = GatewayProcess::start(&network, &Account::generate(&network, "bank"), "");

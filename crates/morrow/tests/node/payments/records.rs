@@ -17,7 +17,12 @@ impl Account {
             ..PayerConfig::default()
         };
         let state_file = self.open_state_file(network, &format!("{}.key.state", self.name));
-        Payer::new(network.create_client(), state_file.unwrap(), config)
+        let (state_file, genesis) = (
+            state_file.unwrap(),
+            morrow_types::Genesis::load(&network.get_genesis_path()),
+        );
+        futures::executor::block_on(state_file.synchronize_genesis(&genesis.unwrap().0)).unwrap();
+        Payer::new(network.create_client(), state_file, config)
     }
 
     /// Checks the file that [`Self::write_rows`] writes for `amounts`, and sends nothing.
