@@ -6,6 +6,7 @@ A model that tested [a fix](window-forgets-announcement-before-upgrade.md) found
 
 **Fix.** A ready observer is not behind if it refuses its first unindexed block as pruned.
 
-**Kept.** If no node of a short list has the whole index, all must answer, because the silent one may have the announcement. The finder's script also stops one observer, so its second step still fails, with an error that names the cause.
+If no node of a short list had the whole index, all had to answer at every start, so one dead observer stopped the key. All must still answer once, because the silent one may have the announcement.
+The file now stores that they have. Later starts still ask, in case a longer list knows more, but one answer suffices.
 
-**Test.** None in the project, because the case needs a state file that release 0.5.0 has written on a live network. The first step of the finder's script passes.
+**Test.** `node_that_has_answered_once_is_not_needed_again` shows the decision. The whole case needs a state file that release 0.5.0 has written on a live network. Both steps of the finder's script pass, with and without retention.

@@ -19,6 +19,9 @@ The second spelling may have competed for the shared id before it took its own, 
 After a generation within the slot, a copy that has not read the withdrawn blocks gets a new reference. In one execution nobody has sent it, and in the other a withdrawn transfer has its own id. The copy sees the same log and files in both.
 It must sign the shared id in the first, so it does in the second, where a replay then pays twice. So either every new payment waits for the end of that slot, or the generation does, or the withdrawn transfer must be invalid in it.
 
+The first two are the same wait of up to one slot. The third changes the protocol: validators that have lost the blocks cannot tell a withdrawn transfer from a new one of its slot, so each transfer would have to name its generation.
+**So no fix exists without that wait or a new protocol.** A [marker](copied-state-pays-file-twice.md#markers) before a spelling's own id does not help, because the generation withdraws the marker too, and a replay can leave it out.
+
 ## Options
 
 All are reasoned. The first is the existing check of other networks, whose test shows a wait of 300 to 400 s.

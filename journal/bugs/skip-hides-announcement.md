@@ -15,10 +15,16 @@ One node's report refuses the skip, as does one node's claim to have the block.
 | Announce again within each retention period, or whenever a node has pruned the last announcement | It never ends, and helps only while the successor runs. |
 | Read the index for the key itself | It cannot tell an announcement from the payments that a skip is meant to pass. |
 | Let only the announcer send it | Every gateway would have to list two senders. Only a key in a token does that. |
-| Refuse a skip if no node has the index | A network that has lost its index could never pay again. The user's word remains for that case, as it does for the payments in those blocks. |
 
-**Cost.** A replaced key in a key file sends two transfers instead of one.
+**Second fix.** The first asked only from height 1 and from the cursor, and skipped if nobody knew. A model saw it miss an announcement that an observer had stored, because that observer had started late.
+A binary search now finds where a node's index resumes after a gap, for two gaps. The skip is refused unless f + 1 listed nodes, or one of a short list, have ruled out every skipped height.
+That was first rejected, because a network that has lost its index could never pay again. Nothing can prove the absence there, so that case has a confirmation of its own, `--assume-no-successor`, which fails wherever it is not needed.
+
+**Cost.** A replaced key in a key file sends two transfers instead of one. A skip without the index needs a second flag.
 
 **Test.** `outdated_copy_skips_no_announcement`, for a single key and a master key, with a full node list and with one node.
 
-**Still open** if no listed node's index reaches back to the copy's last block, which `known_issue_copy_that_skips_the_announcement_stops_at_the_cutover` shows. A model saw that once, with an observer that had started late, although it had stored the announcement. A binary search for the first indexed height is left to try.
+`transfer_is_found_on_either_side_of_any_gap_in_an_index` tests the search, and `archives_and_receipts_resolve_attempts_in_pruned_blocks` the refusal.
+
+**Still open** if [an earlier release has passed the announcement](window-forgets-announcement-before-upgrade.md), and no listed node has the index of its block. `known_issue_copy_that_skips_the_announcement_stops_at_the_cutover` shows that.
+The converted file and every answer then equal those of a key that was never replaced. Refusing both would stop, at the upgrade, each key with a window or a token on a network whose first blocks have no index.
