@@ -99,8 +99,7 @@ enum Status {
     /** Settled, with a receipt. */
     ACSC,
     /**
-     * Refused by a gateway's limits and unknown to every gateway after its slot, or unpaid at its
-     * deadline. The same transaction with a later RjctTm, or with none, can still be paid.
+     * Unpaid at its deadline. The same transaction with a later RjctTm, or with none, can still be paid.
      */
     RJCT,
     /** It may be paid. Never refund it or give it a new UETR. */
@@ -263,15 +262,18 @@ final class Gateways {
 
     /**
      * A gateway with other limits may have sent a refused payment for an earlier request, and a restored
-     * one no longer knows that. Such a transfer can be ordered until its slot ends.
+     * one no longer knows that. Such a transfer can be ordered until its slot ends. Limits can also be
+     * lifted, so only a deadline within that slot keeps a resent message from being paid.
      */
     private void confirmRejections(List<Result> results) throws InterruptedException {
         OptionalLong firstSlotEndMs = OptionalLong.empty();
         for (int index = 0; index < results.size(); index++) {
             Result result = results.get(index);
-            while (result.answer().get("error").getText().equals("invalid_request")) {
+            long deadlineMs = result.payment().deadline().map(Instant::toEpochMilli).orElse(Long.MAX_VALUE);
+            while (deadlineMs < firstSlotEndMs.orElse(Long.MAX_VALUE)
+                    && result.answer().get("error").getText().equals("invalid_request")) {
                 var slotEndsMs = findSlotEndsIfUnpaid(result.payment());
-                if (slotEndsMs.isEmpty()) {
+                if (slotEndsMs.isEmpty() || deadlineMs >= slotEndsMs.get().getMax()) {
                     break;
                 }
                 if (firstSlotEndMs.isEmpty()) {

@@ -84,6 +84,12 @@ def create_message(amounts: Iterable[int]) -> str:
     return head + "".join(transactions) + tail
 
 
+def add_deadline(time: datetime, message: str = PACS_008) -> str:
+    fields = f"<IntrBkSttlmDt>{time.date()}</IntrBkSttlmDt>"
+    fields += f"<SttlmTmReq><RjctTm>{time.timetz()}</RjctTm></SttlmTmReq>"
+    return message.replace("<ChrgBr>", fields + "<ChrgBr>")
+
+
 def test_large_message_is_parsed_in_linear_time(hub: Hub) -> None:
     """A search for GrpHdr in each transaction took over ten minutes."""
     message = create_message([1] * 60_000).replace("<NbOfTxs>60000", "<NbOfTxs>1")
@@ -237,6 +243,12 @@ def test_refusal_is_a_rejection_only_if_every_gateway_lacks_the_payment_after_th
         for index in range(2):
             gateways.start_gateway(index, "--max-amount=EUR=10000.00")
         hub, message = Hub(gateways, class_directory), create_message([1, 10_001])
+        now = datetime.now(hub.zone).replace(microsecond=0)
+        # A higher limit would still pay these.
+        for open_message in (message, add_deadline(now + timedelta(hours=1), message)):
+            assert hub.pay_message(open_message).returncode == 1
+            assert hub.read_report("TxSts") == ["ACSC", "PDNG"]
+        message = add_deadline(now, message)
         headers = {"Authorization": f"Bearer {gateways.token}"}
         lookup = requests.post(
             f"{hub.urls[0]}/v1/lookups", json={"reference": "a"}, headers=headers, timeout=60
@@ -267,6 +279,7 @@ def test_options_name_the_account_and_creation_time(
             assert expected in hub.pay_message(message).stderr
         hub.options = [f"--account={account}", f"--created-at={now.isoformat()}"]
         receipt = json.loads(hub.pay_message(message).stdout)
+        hub.pay_message(add_deadline(now.astimezone(hub.zone).replace(microsecond=0), message))
         # RJCT needs a lookup with both fields.
         assert hub.read_report("TxSts") == ["ACSC", "RJCT"]
         address = run_morrow("address", "--key", gateways.key_path, "--account", account)
@@ -284,11 +297,6 @@ def test_end_to_end_id_is_published_as_text(hub: Hub) -> None:
 
 
 def test_reject_time_is_the_deadline(hub: Hub) -> None:
-    def add_deadline(time: datetime) -> str:
-        fields = f"<IntrBkSttlmDt>{time.date()}</IntrBkSttlmDt>"
-        fields += f"<SttlmTmReq><RjctTm>{time.timetz()}</RjctTm></SttlmTmReq>"
-        return PACS_008.replace("<ChrgBr>", fields + "<ChrgBr>")
-
     now = datetime.now(hub.zone).replace(microsecond=0)
     earlier, later = now - timedelta(minutes=10), now + timedelta(minutes=10)
     assert "with an offset" in hub.pay_message(add_deadline(later.replace(tzinfo=None))).stderr
