@@ -39,6 +39,35 @@ fn block_that_omits_a_recent_batch_is_followed_at_once_by_one_extra_block() {
 }
 
 #[test]
+fn batch_that_is_confirmed_late_gets_no_extra_block_in_a_recurring_overload() {
+    for (job_ms, expected_count) in [(0, 2), (60, 1)] {
+        let mut cluster = Cluster::start_all(7);
+        cluster.job_duration = std::time::Duration::from_millis(job_ms);
+        cluster.run_for(10_000);
+        cluster.job_duration = std::time::Duration::ZERO;
+        cluster.run_for(3700);
+        let height = cluster.get_status(0).durable_height;
+        let is_report = |message: &Message| matches!(message, Message::Report(_));
+        cluster.set_filter(move |_, _, message| !is_report(message));
+        let sent_count = cluster.sent.len();
+        let batch = create_batch(6, 1, &[cluster.create_transfer()]);
+        cluster.inject_to_all(6, Message::Batch(batch));
+        cluster.run_to_phase(200);
+        cluster.heal();
+        for (from, to, message) in cluster.sent.split_off(sent_count) {
+            if to.is_none() && is_report(&message) {
+                cluster.inject_to_all(from, message);
+            }
+        }
+        cluster.run_to_phase(990);
+        let expected = height.plus(expected_count);
+        assert_eq!(cluster.get_status(0).durable_height, expected);
+        cluster.run_to_phase(600);
+        assert_eq!(cluster.read_log(0).len(), 1);
+    }
+}
+
+#[test]
 fn no_notarize_vote_follows_a_nullify_vote() {
     for (delay_ms, expected_count) in [(300, 3), (500, 0)] {
         let mut cluster = Cluster::start_all(4);

@@ -94,6 +94,25 @@ fn pause_during_a_job_does_not_count_as_a_lasting_overload() {
     assert_eq!(count_overloaded(&cluster), 0);
 }
 
+/// Fewer views make the jobs quick, so that is no sign of spare CPU time.
+#[test]
+fn recurring_overload_starts_no_short_interval_when_jobs_are_quick_again() {
+    let mut cluster = Cluster::start_all(4);
+    wait_for_blocks(&mut cluster, 3);
+    cluster.job_duration = Duration::from_millis(300);
+    for _ in 0..6 {
+        let transfer = cluster.create_transfer();
+        let ticket = cluster.submit(0, &transfer);
+        cluster.wait_for_receipt(ticket);
+    }
+    cluster.job_duration = Duration::ZERO;
+    wait_for_blocks(&mut cluster, 3);
+    let view = cluster.get_status(0).view;
+    cluster.run_for(40_000);
+    assert_eq!(cluster.get_status(0).view, view.plus(40));
+    assert_eq!(cluster.get_status(0).mode, Mode::Normal);
+}
+
 /// The paths are short, so a longer queue only delays the receipts of an overload.
 #[test]
 fn slow_processors_do_not_lengthen_the_submission_queue() {
