@@ -1,8 +1,8 @@
 # A flood's goodput is far below the sustainable rate on fast cores
 
-**This is open.** A model found it with `.ci/check-overload`, on an Intel Xeon with AVX-512 IFMA. The check is unchanged, and fails there in some runs.
+A model found it with `.ci/check-overload`, which failed in some runs on an Intel Xeon with AVX-512 IFMA. The check is unchanged.
 
-Each row is one run. The runs of a group shared the otherwise idle machine, each with its validators on a core of its own.
+Each row is one run before the fix. The runs of a group shared the otherwise idle machine, each with its validators on a core of its own.
 
 | Group | Build | Calibration, /s | Flood, /s | Result |
 |---|---|---|---|---|
@@ -19,10 +19,24 @@ Groups 1 and 2 had a background job on four other cores. On a loaded machine, 79
 
 **Why the result varies.** The flood always gives 240 to 360 a second, but the calibration does not. At one block a second, the core carries about 1,000. Without the short interval, both calibrations reached that, so the others probably met a late block, whose short interval then took the CPU time. The check passes only if its calibration has already collapsed in that way.
 
-**A wrong guess.** I expected the short interval to explain the flood too, which has over two views a second here, against under one on the earlier machines. A build without it still had 2.1. So something else starts those views early, and I did not find what.
+**A wrong guess.** I expected the short interval to explain the flood too, which has over two views a second here, against under one on the earlier machines. A build without it still had 2.1. My next guess, the ticks that an omitted batch leaves unserved, was wrong too.
 
-**Left to try.** Find that trigger, and profile the validators' core during the flood, including the cost of refusals.
+**Cause.** Votes and certificates took over half of the core. A build that logged the reason for each `Ready`, and could turn each reason off, gave these single runs on a busy machine:
 
-**Rejected.** A longer calibration would make the check pass by hiding the collapse.
+| Turned off | Views, /s | Flood, /s |
+|---|---|---|
+| Nothing | 3.8 | 409 |
+| The short interval | 1.9 | 673 |
+| That, and the ticks that an omission leaves unserved | 2.0 | 378 |
+| That, and the extra block for a late batch | 1.1 | 853 |
+| All of these, and the extra block after a late finalization | 1.0 | 1,203 |
 
-**Test.** Only `.ci/check-overload`. No deterministic test shows it.
+So there were two causes. The overloaded mode ended as soon as it had made the jobs quick, and half of the validators were in the short interval at any time, which is more than the f + 1 whose `Ready` all others echo. And in an overload honest batches miss their tick, which started the extra block that is meant for censors.
+
+**Fix.** Slow jobs fill a leaky bucket. From the fourth in a row, and for up to 20 s after the last, the overload counts as recurring: the validator stays in the overloaded mode, forgets its late blocks, and asks for no extra block for a late batch. A pause of the process delays at most three jobs. The inclusion rule, the extra block for a batch that was confirmed before its tick, and the one after a late finalization stay.
+
+**Rejected.** A longer calibration would make the check pass by hiding the collapse. Refusals were not the cause: at 28,000 instead of 1,500 offered transfers a second, the API's share of the core rose only from 12 to 18%.
+
+**Result.** At a load average above 300, three runs of the check had floods of 829, 623 and 759 a second, after calibrations of 978, 1,137 and 1,088. The last two missed its 70%.
+
+**Tests.** `recurring_overload_starts_no_short_interval_when_jobs_are_quick_again` has 160 views in 40 s without the fix, and `batch_that_is_confirmed_late_gets_no_extra_block_in_a_recurring_overload` has a block too many.
