@@ -6,4 +6,4 @@ A model that ran `benchmark/fault_run` with 49 processes found it. Every other c
 
 **Fix.** It passes the node list. Its report also no longer crashes on a run without receipts.
 
-**Test.** None in CI. The run itself checks the records.
+**Test.** `test_member_publishes_its_record` runs that step on four validators.

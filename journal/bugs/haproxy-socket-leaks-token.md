@@ -11,7 +11,7 @@ A model that tested the proxies suspected it, and HAProxy 2.6 confirmed it. Only
 **A wrong first fix.** It had a fixed path. A model that tested it started a second HAProxy on the machine, which replaced that file without an error, and got the first one's requests: another key paid a reference again.
 One variable now gives both the hub's address and the path, so an edit cannot change only one of them.
 
-Without `-W`, a reload by `-sf` that fails at another `bind` also loses the socket until the next reload, as it did with the abstract one. With `-W`, such a reload left the proxy working.
+A reload by `-sf` that fails at another `bind` also [loses the socket](haproxy-reload-loses-inner-socket.md), as it did with the abstract one. A failed reload by the master of `-W` left the proxy working.
 
 **Cost.** HAProxy must start as root, as its `user` line already requires.
 

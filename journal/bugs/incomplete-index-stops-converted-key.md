@@ -9,4 +9,4 @@ A model that tested [a fix](window-forgets-announcement-before-upgrade.md) found
 If no node of a short list had the whole index, all had to answer at every start, so one dead observer stopped the key. All must still answer once, because the silent one may have the announcement.
 The file now stores that they have. Later starts still ask, in case a longer list knows more, but one answer suffices.
 
-**Test.** `node_that_has_answered_once_is_not_needed_again` shows the decision. The whole case needs a state file that release 0.5.0 has written on a live network. Both steps of the finder's script pass, with and without retention.
+**Test.** `node_that_has_answered_once_is_not_needed_again` shows the decision. `observer_with_a_permanent_gap_answers_for_a_converted_state_file` runs the first case, on a new state file with the mark of a conversion. Both steps of the finder's script pass, with and without retention.

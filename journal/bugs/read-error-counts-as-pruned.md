@@ -15,3 +15,5 @@ A model that tested the core found it. Two validators kept every block, and the 
 **Cost.** Those blocks count as pruned until each arrives, so the validator is whole meanwhile, and `morrow_peer_pruned_blocks` shows the rest. A false inventory makes a validator with a gap request up to 12 blocks, with the usual backoff.
 
 **Test.** `refused_history_is_fetched_once_a_peer_that_lists_it_can_read_it`, which also checks that false claims change no count.
+
+**It allows no unsafe wipe.** Plain `/safez` counts a peer as a copy by the heights in its inventory, and not because it is whole. In `whole_validator_is_no_copy_of_the_blocks_that_its_peers_have_refused`, the other holders fail it until the blocks have arrived.

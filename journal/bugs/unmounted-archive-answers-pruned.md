@@ -12,6 +12,6 @@
 
 **Cost.** If the objects are lost and no peer has the blocks, requests for them fail until the operator deletes that file, as the log says. Meanwhile, lookups in heights that were never archived answer `busy` too.
 
-**Not covered.** A node that has lost its data directory cannot tell an empty bucket from a new one.
+A node that has lost its data directory was [covered later](wiped-node-beside-empty-bucket-answers-pruned.md).
 
 **Tests.** Archive `store_that_finds_nothing_after_a_restart_proves_no_pruning`, and Morrow `start_beside_an_empty_store_denies_no_archived_block_and_begins_no_archive`.

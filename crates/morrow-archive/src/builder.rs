@@ -81,6 +81,10 @@ impl ObjectBuilder {
         self.first.height.0..self.last.height.0 + 1
     }
 
+    pub fn get_last_header(&self) -> &LogHeader {
+        &self.last
+    }
+
     /// Returns the epochs whose handovers the object needs to verify, and that `handovers` lacks.
     pub fn list_missing_epochs(&self, handovers: &[Arc<Handover>]) -> Vec<u64> {
         let is_missing = |epoch: &u64| handovers.iter().all(|it| it.get_epoch() != *epoch);

@@ -34,6 +34,10 @@ pub enum StoreError {
         "the archive has no objects, so its URL may be wrong or its volume unmounted; uploads begin once the network has made a new block"
     )]
     EmptyStore,
+    #[error(
+        "the key of block {0} is retired, and neither a hash chain nor f + 1 nodes confirm its header"
+    )]
+    Unconfirmed(u64),
     #[error("an object awaits the handover of epoch {0}")]
     MissingHandover(u64),
     #[error(transparent)]

@@ -8,6 +8,7 @@ mod builder;
 mod catalog;
 mod error;
 mod handovers;
+mod hash_chain;
 mod index;
 mod listing;
 mod lookup;
@@ -31,7 +32,7 @@ pub use error::StoreError;
 #[cfg(feature = "simulation")]
 pub use memory::{MemoryStore, StoreFault};
 pub use publisher::Publisher;
-pub use repairer::{BlockSources, ChunkStream, RepairEvent, RepairOptions, Repairer};
+pub use repairer::{BlockSource, BlockSources, ChunkStream, RepairEvent, RepairOptions, Repairer};
 pub use restore::Restoration;
 pub use store::ObjectStore;
 pub use stored_objects::UnknownGeneration;

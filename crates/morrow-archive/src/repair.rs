@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use morrow_client::ChainVerifier;
 use morrow_storage::{ArchiveReader, BlockReader};
-use morrow_types::{BlockChunk, Handover, HeaderVerifier, Height, LogVerifier};
+use morrow_types::{BlockChunk, Handover, HeaderVerifier, Height, LogHeader, LogVerifier};
 use rangemap::RangeSet;
 
 use crate::archive::{intersect_ranges, subtract_heights};
@@ -51,12 +51,27 @@ impl Archive {
 impl Publisher {
     /// Verifies and uploads the consecutive blocks of `chunks`, which may begin anywhere in `heights`.
     /// The blocks before an invalid or incomplete one are kept. `handovers` must be verified.
+    ///
+    /// A certificate suffices even if its key is retired, so `chunks` must come from the operator.
     pub fn import_blocks(
         &self,
         heights: Range<u64>,
         chunks: impl Iterator<Item = BlockChunk>,
         verifier: Arc<dyn HeaderVerifier>,
         handovers: &[Arc<Handover>],
+    ) -> Result<()> {
+        self.import_confirmed_blocks(heights, chunks, verifier, handovers, &|_| true)
+    }
+
+    /// Like [`Self::import_blocks`], but writes an object only if its last header passes `is_confirmed`.
+    /// The hash chain extends that to its other blocks.
+    pub(crate) fn import_confirmed_blocks(
+        &self,
+        heights: Range<u64>,
+        chunks: impl Iterator<Item = BlockChunk>,
+        verifier: Arc<dyn HeaderVerifier>,
+        handovers: &[Arc<Handover>],
+        is_confirmed: &dyn Fn(&LogHeader) -> bool,
     ) -> Result<()> {
         let (network, mut chunks) = (self.archive.network, chunks.peekable());
         let first_height = chunks.peek().map(|it| it.certified.header.height);
@@ -69,6 +84,9 @@ impl Publisher {
         let mut chain = ChainVerifier::new(network, verifier, first_height);
         chain.require_lane_indexes();
         let publish = |builder: Option<ObjectBuilder>| match builder {
+            Some(builder) if !is_confirmed(builder.get_last_header()) => {
+                Err(StoreError::Unconfirmed(builder.get_heights().end - 1))
+            }
             Some(builder) => {
                 let handovers = self.collect_handovers(&builder, handovers)?;
                 self.publish_object(&builder.encode_object(&network, &handovers)?)

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_storage::BlockReader;
-use morrow_types::{BlockChunk, LogVerifier};
+use morrow_types::{BlockChunk, Height, LogHeader, LogVerifier};
 use rangemap::RangeSet;
 
 use crate::archive::subtract_heights;
 use crate::error::{Result, StoreError};
+use crate::hash_chain::{follow_hash_chain, split_at_pinned_headers};
 use crate::retention::Task;
 use crate::scrub::ScrubCursor;
 use crate::{Archive, Publisher};
@@ -26,10 +27,16 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(600);
 /// Unverified chunks. A failure ends them.
 pub type ChunkStream<'a> = Box<dyn Iterator<Item = BlockChunk> + 'a>;
 
+/// Opens a lazy stream from one node. It begins with that node's lowest block at the given heights.
+pub type BlockSource<'a> = Box<dyn Fn(Range<u64>) -> ChunkStream<'a> + 'a>;
+
 /// The nodes from which an archive is repaired.
 pub trait BlockSources: Send {
-    /// Returns a lazy stream for each node. It begins with that node's lowest block at `heights`.
-    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>>;
+    /// Returns the nodes, in the order in which they are asked.
+    fn list_sources(&self) -> Vec<BlockSource<'_>>;
+
+    /// Returns whether the nodes show that the log has `header`, although its key is retired.
+    fn confirm_header(&self, header: &LogHeader) -> bool;
 
     /// Returns the epochs whose handovers some node claims, or all epochs while that is unknown.
     fn list_claimed_epochs(&self) -> RangeSet<u64>;
@@ -250,15 +257,61 @@ impl Repairer {
         let handovers = self.blocks.read_handovers()?;
         // The sources can replace an object that the store cannot read.
         let restore_result = publisher.restore_from_store(gap, &self.verifier, &handovers);
-        for stream in sources.open_streams(gap.clone()) {
-            if self.has_shrunk(gap)? {
-                break;
+        let table = self.verifier.get_table();
+        let needs_confirmation = |it: &Range<u64>| table.needs_confirmation(Height(it.end - 1));
+        let mut import_range =
+            |source: &BlockSource, heights: Range<u64>, confirm: &dyn Fn(&LogHeader) -> bool| {
+                let deadline = read_clock() + SOURCE_TIMEOUT;
+                let chunks = source(heights.clone()).take_while(|_| read_clock() < deadline);
+                // A key can also be retired during the download.
+                let is_confirmed = |it: &LogHeader| {
+                    self.verifier.find_confirmed_digest(it.height).is_none() || confirm(it)
+                };
+                let verifier = self.verifier.clone();
+                match publisher.import_confirmed_blocks(
+                    heights,
+                    chunks,
+                    verifier,
+                    &handovers,
+                    &is_confirmed,
+                ) {
+                    Err(error @ (StoreError::Chain(_) | StoreError::Unconfirmed(_))) => {
+                        report(RepairEvent::Failure(error))
+                    }
+                    result => result?,
+                }
+                self.has_shrunk(gap)
+            };
+        if self.has_shrunk(gap)? {
+            return restore_result;
+        }
+        let (parts, nodes) = (split_at_pinned_headers(gap, &table), sources.list_sources());
+        for part in &parts {
+            if needs_confirmation(part)
+                && let Some(last_digest) =
+                    (self.archive).find_known_digest(Height(part.end - 1), &table, &self.blocks)?
+            {
+                let directory = self.archive.get_directory_heights(part.end - 1);
+                for source in &nodes {
+                    let deadline = read_clock() + SOURCE_TIMEOUT;
+                    let heights = part.start.max(directory.start)..part.end;
+                    let digests = follow_hash_chain(heights, last_digest, |heights| {
+                        source(heights).take_while(|_| read_clock() < deadline)
+                    });
+                    let confirm =
+                        |it: &LogHeader| digests.get(&it.height.0) == Some(&it.compute_digest());
+                    if let Some(&start) = digests.keys().next()
+                        && import_range(source, start..part.end, &confirm)?
+                    {
+                        return restore_result;
+                    }
+                }
             }
-            let deadline = read_clock() + SOURCE_TIMEOUT;
-            let chunks = stream.take_while(|_| read_clock() < deadline);
-            match publisher.import_blocks(gap.clone(), chunks, self.verifier.clone(), &handovers) {
-                Err(error @ StoreError::Chain(_)) => report(RepairEvent::Failure(error)),
-                result => result?,
+            // For a retired key, this reaches the blocks below one that no node has.
+            for source in &nodes {
+                if import_range(source, part.clone(), &|it| sources.confirm_header(it))? {
+                    return restore_result;
+                }
             }
         }
         restore_result

@@ -180,6 +180,24 @@ def test_second_haproxy_gets_no_request_of_the_first(gateways: GatewayPair) -> N
                 process.terminate()
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_known_issue_failed_reload_by_a_new_haproxy_keeps_the_inner_socket(
+    gateways: GatewayPair,
+) -> None:
+    with start_proxy("haproxy", gateways) as proxy, socket.create_server(("127.0.0.1", 0)) as other:
+        wait_until("a gateway is ready", lambda: send_request(proxy, "/readyz").ok)
+        with (proxy.directory / "haproxy.cfg").open("a") as config:
+            config.write(f"listen occupied\n    bind 127.0.0.1:{other.getsockname()[1]}\n")
+        command = ["haproxy", "-db", "-f", "haproxy.cfg", "-sf", str(proxy.process_id)]
+        result = subprocess.run(
+            command, cwd=proxy.directory, capture_output=True, text=True, timeout=TIMEOUT_S
+        )
+        assert "cannot bind socket" in result.stderr
+        wait_until("the first process has resumed", proxy.is_listening)
+        if send_request(proxy, "/healthz").status_code == 503:
+            pytest.fail("known issue: the hub gets 503 after a failed reload")
+
+
 def test_gateway_that_is_not_ready_gets_no_payment(proxy: Proxy) -> None:
     with replace_first_gateway(proxy, ready_status=503) as request_paths:
 

@@ -3,15 +3,28 @@
 use std::ffi::OsStr;
 use std::fs::{File, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use morrow_storage::create_directory;
 use tempfile::NamedTempFile;
 
 /// The characters that follow the prefix of a temporary name.
 const RANDOM_NAME_LENGTH: usize = 6;
+
+/// New files can be private to this process's user, so that must be the node's user.
+/// A directory that root owns does not say who that is.
+pub fn check_owner(directory: &Path) -> Result<()> {
+    let owner_id = directory.metadata().map_or(0, |metadata| metadata.uid());
+    let user_id = rustix::process::geteuid().as_raw();
+    ensure!(
+        owner_id == 0 || owner_id == user_id,
+        "user id {owner_id} owns {}, and could not read the files that user id {user_id} creates; repeat this command with `sudo -u '#{owner_id}'`",
+        directory.display()
+    );
+    Ok(())
+}
 
 /// Creates a file and its missing directories durably. Fails if `path` exists.
 pub fn create_public_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {

@@ -17,7 +17,8 @@ pub use erasure::{
     check_write_access, erase_retired_secrets, erase_temporary_files, finish_erasures,
 };
 pub use files::{
-    create_file_atomically, create_large_file, create_public_file, create_secret_file, sync_path,
+    check_owner, create_file_atomically, create_large_file, create_public_file, create_secret_file,
+    sync_path,
 };
 pub use group_keys::{load_group_keys, save_group_keys};
 pub use identity::StoredIdentity;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use morrow_client::{Connector, VerifiedBlock};
-use morrow_node::{ALL_EPOCHS, BlockSources, ChunkStream};
-use morrow_types::{BlockChunk, Height};
+use morrow_node::{ALL_EPOCHS, BlockSource, BlockSources, ChunkStream};
+use morrow_types::{BlockChunk, Height, LogHeader};
 use rangemap::RangeSet;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -69,19 +69,31 @@ impl ArchiveSources {
 }
 
 impl BlockSources for ArchiveSources {
-    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>> {
+    fn list_sources(&self) -> Vec<BlockSource<'_>> {
         let to_chunk = |block: VerifiedBlock| BlockChunk {
             certified: *block.get_certified(),
             lane_indexes: block.get_lane_indexes().to_vec(),
             first_position: 0,
             transfers: block.iter().map(|(_, transfer)| transfer).collect(),
         };
-        let open_stream = |source| {
-            let heights = heights.clone();
-            let blocks = std::iter::once_with(move || self.iter_blocks(source, heights)).flatten();
-            Box::new(blocks.map(to_chunk)) as ChunkStream
+        let to_source = |source: Connector| {
+            Box::new(move |heights| {
+                let source = source.clone();
+                let blocks = std::iter::once_with(move || self.iter_blocks(source, heights));
+                Box::new(blocks.flatten().map(to_chunk)) as ChunkStream
+            }) as BlockSource
         };
-        (self.observer.get_sources().into_iter().map(open_stream)).collect()
+        (self.observer.get_sources().into_iter().map(to_source)).collect()
+    }
+
+    /// Only a follower of all sources confirms a block of a retired key. One source alone is trusted.
+    fn confirm_header(&self, header: &LogHeader) -> bool {
+        self.runtime.block_on(async {
+            let (sources, height) = (self.observer.get_sources(), header.height);
+            let mut follower = self.observer.create_follower(sources, height, Some(height));
+            let result = timeout(BLOCK_TIMEOUT, follower.next_block()).await;
+            matches!(result, Ok(Ok(Some(block))) if block.get_header() == header)
+        })
     }
 
     /// A source claims no epochs, so any may arrive.

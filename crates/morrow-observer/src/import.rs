@@ -2,13 +2,11 @@
 
 use std::fs::File;
 use std::io::BufReader;
-use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use morrow_client::ChainVerifier;
 use morrow_storage::ArchiveReader;
-use morrow_types::Height;
 
 use crate::Observer;
 use crate::handovers::get_next_epoch;
@@ -23,25 +21,6 @@ impl Observer {
         Ok(())
     }
 
-    /// Returns the heights of `archive` without those that a generation has withdrawn since its export.
-    fn find_kept_heights(
-        &self,
-        archive: &mut ArchiveReader<BufReader<File>>,
-    ) -> Result<RangeInclusive<Height>> {
-        let (first_height, mut last_height) = archive.get_heights().into_inner();
-        for (_, kept_height) in self.verifier.get_table().list_kept_heights() {
-            if (first_height..last_height).contains(&kept_height) {
-                archive.seek_to_height(kept_height.plus(1))?;
-                let chunk = archive.read_chunk()?.context("the last block is missing")?;
-                if self.verifier.verify_certified(&chunk.certified).is_err() {
-                    tracing::warn!(%kept_height, "a generation has withdrawn the archive's later blocks");
-                    last_height = kept_height;
-                }
-            }
-        }
-        Ok(first_height..=last_height)
-    }
-
     async fn queue_archived_blocks(&self, path: &Path) -> Result<u64> {
         let mut archive = ArchiveReader::new(BufReader::new(File::open(path)?), &self.network)?;
         let mut handovers = archive.verify_handovers(&self.network, &self.verifier)?;
@@ -50,7 +29,15 @@ impl Observer {
         }
         self.scrub_range(archive.get_heights()).await?;
         let mut block_count = 0;
-        for gap in self.list_gaps(self.find_kept_heights(&mut archive)?) {
+        let kept_heights = archive.find_kept_heights(&self.verifier)?;
+        if kept_heights != archive.get_heights() {
+            tracing::warn!(
+                ?path,
+                last_kept_height = kept_heights.end().0,
+                "a generation has withdrawn the archive's later blocks"
+            );
+        }
+        for gap in self.list_gaps(kept_heights) {
             archive.seek_to_height(*gap.start())?;
             let mut chain = ChainVerifier::new(self.network, self.verifier.clone(), *gap.start());
             while chain.get_next_height() <= *gap.end() {

@@ -65,7 +65,6 @@ impl Observer {
             result = self.repair_gaps() => result,
             result = self.repeat_salvage() => result,
             () = self.repair_handovers() => Ok(()),
-            never = self.track_source_height() => match never {},
             () = self.monitor_sources() => Ok(()),
             () = self.replica.monitor_health() => Ok(()),
         }

@@ -18,8 +18,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const QUERY_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Observer {
-    /// Asks the sources for their heights whenever blocks start to arrive, or arrive again.
-    pub(crate) async fn track_source_height(&self) -> Infallible {
+    /// Asks the sources for their heights whenever blocks start to arrive, or arrive again. Until this
+    /// has found a current source, the replica is not ready and begins no archive.
+    pub async fn track_source_height(&self) -> Infallible {
         let replica = &self.replica;
         loop {
             replica.set_source_height(Height(u64::MAX));

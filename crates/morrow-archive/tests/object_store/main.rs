@@ -10,5 +10,6 @@ mod handovers;
 mod repairs;
 mod restore;
 mod retention;
+mod retired_keys;
 mod support;
 mod trust;

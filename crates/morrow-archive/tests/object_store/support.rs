@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_archive::{
-    Archive, ArchiveOptions, BlockSources, ChunkStream, MemoryStore, Publisher, RepairEvent,
-    RepairOptions, Repairer, StoreError, Uploader,
+    Archive, ArchiveOptions, BlockSource, BlockSources, ChunkStream, MemoryStore, Publisher,
+    RepairEvent, RepairOptions, Repairer, StoreError, Uploader,
 };
 use morrow_crypto::{Bls, PublicKey, Signature, SigningKey, deal_keys, hash_parts};
 use morrow_storage::{ArchiveLink, BlockReader, ListingQuery, Lookup, MemoryDisk, Opened, Options};
 use morrow_types::{
-    BlockChunk, DataRecord, Genesis, Height, LogPosition, LogVerifier, Parameters, Receipt,
-    Transfer, TransferFields, TransferId,
+    BlockChunk, DataRecord, Genesis, Height, LogHeader, LogPosition, LogVerifier, Parameters,
+    Receipt, Transfer, TransferFields, TransferId,
 };
 use rangemap::RangeSet;
 
@@ -128,9 +128,15 @@ pub fn list_receipts(archive: &Archive, sender: PublicKey) -> (Vec<Receipt>, Log
 pub struct Peer<'a>(pub Option<&'a Chain>);
 
 impl BlockSources for Peer<'_> {
-    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>> {
-        let streams = self.0.iter().map(|it| iter_chunks(it, heights.clone()));
-        streams.map(|it| Box::new(it) as ChunkStream).collect()
+    fn list_sources(&self) -> Vec<BlockSource<'_>> {
+        let sources = (self.0.iter()).map(|chain| {
+            Box::new(|heights| Box::new(iter_chunks(chain, heights)) as ChunkStream) as BlockSource
+        });
+        sources.collect()
+    }
+
+    fn confirm_header(&self, _: &LogHeader) -> bool {
+        false
     }
 
     fn list_claimed_epochs(&self) -> RangeSet<u64> {

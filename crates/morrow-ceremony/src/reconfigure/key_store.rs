@@ -6,7 +6,6 @@
 //!                        a copy of their documents
 //! ```
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -14,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use morrow_crypto::{Digest, PublicShare};
 use morrow_dkg::{ProposedChange, Roster};
 use morrow_keys::{
-    KeyDirectory, MemberKeys, OfflineChange, StoredIdentity, get_share_label, list_card_files,
-    load_group_keys,
+    KeyDirectory, MemberKeys, OfflineChange, StoredIdentity, check_owner, get_share_label,
+    list_card_files, load_group_keys,
 };
 use morrow_node::{ArchiveConfig, Config};
 use morrow_storage::{FileDisk, read_epochs};
@@ -337,18 +336,5 @@ pub(super) fn delete_superseded_ceremonies(config: &Config, current: &Change) ->
                 .with_context(|| format!("cannot delete {}", path.display()))?;
         }
     }
-    Ok(())
-}
-
-/// New secret files are private to this process's user, so that must be the validator's user.
-/// A directory that root owns does not say who that is.
-fn check_owner(directory: &Path) -> Result<()> {
-    let owner_id = directory.metadata().map_or(0, |metadata| metadata.uid());
-    let user_id = rustix::process::geteuid().as_raw();
-    ensure!(
-        owner_id == 0 || owner_id == user_id,
-        "user id {owner_id} owns {}, and could not read the files that user id {user_id} creates; repeat this command with `sudo -u '#{owner_id}'`",
-        directory.display()
-    );
     Ok(())
 }

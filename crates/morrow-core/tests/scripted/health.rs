@@ -223,7 +223,7 @@ fn healthy_peer_count_follows_a_crash_and_a_wipe() {
 }
 
 /// Runs for 20 s, in which the validators below `pruner_count` refuse the blocks up to height 40.
-fn run_with_pruned_history(cluster: &mut Cluster, pruner_count: usize) {
+pub fn run_with_pruned_history(cluster: &mut Cluster, pruner_count: usize) {
     run_with_refusals(cluster, move |from, height| {
         (from < pruner_count && height <= 40).then_some(0)
     });

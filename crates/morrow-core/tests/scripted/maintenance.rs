@@ -9,7 +9,7 @@ use morrow_storage::{BlockReader, SenderIndexer};
 use morrow_types::*;
 
 use crate::cluster::{Cluster, to_member};
-use crate::health::wipe_and_start;
+use crate::health::{run_with_pruned_history, wipe_and_start};
 
 fn count_safe_validators(cluster: &Cluster) -> usize {
     let is_safe = |index: &usize| (cluster.get_status(*index)).is_safe_to_stop();
@@ -231,6 +231,21 @@ fn wipe_needs_an_honest_peer_that_keeps_every_block() {
         let cluster = run_with_retention(periods, run_seconds);
         assert_eq!(list_shortages(&cluster), expected, "{periods:?}");
     }
+}
+
+#[test]
+fn whole_validator_is_no_copy_of_the_blocks_that_its_peers_have_refused() {
+    let mut cluster = run_with_retention([None, None, None, Some(40)], 150);
+    cluster.storage_options.retention_ms = None;
+    wipe_and_start(&mut cluster, 0);
+    (0..4).for_each(|_| run_with_pruned_history(&mut cluster, 4));
+    assert_eq!(count_safe_validators(&cluster), 4);
+    let status = cluster.get_status(0);
+    assert!(status.has_retained_history && status.pruned_block_count > 0);
+    assert_eq!(list_shortages(&cluster)[1..3], [Some(DataKind::Blocks); 2]);
+    cluster.set_filter(|_, _, _| true);
+    cluster.run_for(60_000);
+    assert_eq!(list_shortages(&cluster), [None; 4]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use morrow_archive::{Archive, ArchiveOptions, Publisher, StoreError};
-pub use morrow_archive::{BlockSources, ChunkStream};
+pub use morrow_archive::{BlockSource, BlockSources, ChunkStream};
 use morrow_keys::SealingConfig;
 use morrow_storage::ArchiveLink;
 use morrow_types::{Genesis, Height};
@@ -83,7 +83,8 @@ impl OpenArchive {
         }
         let store = RemoteStore::new(&config.url)?.with_mount_guard(guard);
         let mut opened = Self::from_store(store, config, genesis, sealing)?;
-        let record = UploadRecord::load(data_directory, &opened.archive);
+        let record =
+            UploadRecord::load(data_directory, config.key_file.as_deref(), &opened.archive);
         opened.upload_record = Some(record);
         Ok(opened)
     }

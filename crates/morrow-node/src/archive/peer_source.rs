@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Sender;
-use morrow_types::{BlockChunk, Envelope, MemberId, Message};
+use morrow_types::{BlockChunk, Envelope, LogHeader, MemberId, Message, get_fault_count};
 use rand::seq::SliceRandom;
 use rangemap::RangeSet;
 
-use super::{ALL_EPOCHS, BlockSources, ChunkStream};
+use super::{ALL_EPOCHS, BlockSource, BlockSources, ChunkStream};
 use crate::lock::Mutex;
 use crate::peer::{Destination, MeshHandle};
 use crate::snapshot::SnapshotCell;
@@ -54,13 +54,13 @@ impl PeerSources {
 }
 
 impl BlockSources for PeerSources {
-    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>> {
+    fn list_sources(&self) -> Vec<BlockSource<'_>> {
         let snapshot = self.snapshot.get();
         let mut peers = snapshot.status.members.clone();
         peers
             .retain(|peer| *peer != snapshot.status.index && snapshot.registry.is_connected(*peer));
         peers.shuffle(&mut rand::rng());
-        let open_stream = |peer| {
+        let open_stream = move |peer, heights: Range<u64>| {
             let (mut height, end_height, mut position) = (heights.start, heights.end, 0);
             let mut is_first = true;
             let request_next = move || {
@@ -77,7 +77,18 @@ impl BlockSources for PeerSources {
             };
             Box::new(std::iter::from_fn(request_next).flatten()) as ChunkStream
         };
-        peers.into_iter().map(open_stream).collect()
+        let to_source = |peer| Box::new(move |heights| open_stream(peer, heights)) as BlockSource;
+        peers.into_iter().map(to_source).collect()
+    }
+
+    fn confirm_header(&self, header: &LogHeader) -> bool {
+        let fault_count = get_fault_count(self.snapshot.get().status.members.len());
+        let serves_header = |source: &BlockSource| {
+            let chunk = source(header.height.0..header.height.0 + 1).next();
+            chunk.is_some_and(|it| it.certified.header == *header)
+        };
+        let mut holders = self.list_sources().into_iter().filter(serves_header);
+        holders.nth(fault_count).is_some()
     }
 
     fn list_claimed_epochs(&self) -> RangeSet<u64> {

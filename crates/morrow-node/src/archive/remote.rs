@@ -74,9 +74,10 @@ fn create_s3_client(url: &Url) -> Result<AmazonS3> {
         let host = endpoint.host_str().unwrap_or("").trim_matches(['[', ']']);
         if host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback()) {
             // `HTTP_PROXY` would get the blocks unencrypted. Only an explicit proxy turns it off.
+            // Credential requests share these options, so that proxy must exclude every host.
             builder = (builder.with_allow_http(true))
                 .with_proxy_url(endpoint.as_str())
-                .with_proxy_excludes(host);
+                .with_proxy_excludes("*");
         }
         let allows_http = builder.get_config_value(&to_key(ClientConfigKey::AllowHttp));
         ensure!(
@@ -229,6 +230,7 @@ impl morrow_archive::ObjectStore for RemoteStore {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
     use std::sync::Arc;
 
@@ -284,6 +286,33 @@ mod tests {
         assert_eq!(error.kind(), io::ErrorKind::TimedOut);
     }
 
+    /// Reads an object in a child process with `variables`, and counts the connections to each of `listeners`.
+    fn count_child_requests<const N: usize>(
+        variables: &[(&str, &str)],
+        listeners: [TcpListener; N],
+    ) -> [usize; N] {
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap())
+            .arg("loopback_endpoint_bypasses")
+            .env_clear()
+            .envs([
+                ("MORROW_TEST_CHILD", "1"),
+                ("AWS_ACCESS_KEY_ID", "test"),
+                ("AWS_SECRET_ACCESS_KEY", "test"),
+            ])
+            .envs(variables.iter().copied())
+            .spawn()
+            .unwrap();
+        (listeners.iter()).for_each(|it| it.set_nonblocking(true).unwrap());
+        let mut request_counts = [0; N];
+        while child.try_wait().unwrap().is_none() {
+            for (listener, count) in listeners.iter().zip(&mut request_counts) {
+                *count += usize::from(listener.accept().is_ok());
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        request_counts
+    }
+
     #[test]
     fn loopback_endpoint_bypasses_the_proxy_of_the_environment() {
         // A process cannot safely change its own environment, so the request comes from a child.
@@ -294,26 +323,28 @@ mod tests {
         let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [endpoint, proxy] =
             (listeners.each_ref()).map(|it| format!("http://{}", it.local_addr().unwrap()));
-        let mut child = std::process::Command::new(std::env::current_exe().unwrap())
-            .arg("loopback_endpoint_bypasses")
-            .env_clear()
-            .envs([
-                ("MORROW_TEST_CHILD", "1"),
-                ("AWS_ACCESS_KEY_ID", "test"),
-                ("AWS_SECRET_ACCESS_KEY", "test"),
-                ("AWS_ENDPOINT_URL", &endpoint),
-                ("HTTP_PROXY", &proxy),
-            ])
-            .spawn()
-            .unwrap();
-        (listeners.iter()).for_each(|it| it.set_nonblocking(true).unwrap());
-        let mut request_counts = [0; 2];
-        while child.try_wait().unwrap().is_none() {
-            for (listener, count) in listeners.iter().zip(&mut request_counts) {
-                *count += usize::from(listener.accept().is_ok());
-            }
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        let variables = [("AWS_ENDPOINT_URL", &*endpoint), ("HTTP_PROXY", &*proxy)];
+        let request_counts = count_child_requests(&variables, listeners);
         assert!(matches!(request_counts, [(1..), 0]), "{request_counts:?}");
+    }
+
+    /// The library's credential requests use the same options as this request for another host.
+    #[test]
+    fn loopback_endpoint_is_no_proxy_for_another_host() {
+        let [endpoint, other] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let url = format!("http://{}", endpoint.local_addr().unwrap());
+        let redirect = format!(
+            "HTTP/1.1 307 Temporary Redirect\r\nLocation: http://localhost:{}/\r\nConnection: close\r\n\r\n",
+            other.local_addr().unwrap().port()
+        );
+        std::thread::spawn(move || {
+            for mut socket in endpoint.incoming().flatten() {
+                let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+                lines.take_while(|it| !it.is_empty()).for_each(drop);
+                socket.write_all(redirect.as_bytes()).ok();
+            }
+        });
+        let request_counts = count_child_requests(&[("AWS_ENDPOINT_URL", &url)], [other]);
+        assert_ne!(request_counts, [0]);
     }
 }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use morrow_archive::{
-    Archive, ArchiveOptions, BlockSources, ChunkStream, MemoryStore, Publisher, RepairEvent,
-    RepairOptions, Repairer, StoreError, StoreFault, Uploader,
+    Archive, ArchiveOptions, BlockSource, BlockSources, ChunkStream, MemoryStore, Publisher,
+    RepairEvent, RepairOptions, Repairer, StoreError, StoreFault, Uploader,
 };
 use morrow_crypto::SigningKey;
 use morrow_storage::{ArchiveLink, BlockReader, ListingQuery, Lookup, Options};
-use morrow_types::{BlockChunk, Genesis, Height, LogPosition, LogVerifier};
+use morrow_types::{BlockChunk, Genesis, Height, LogHeader, LogPosition, LogVerifier};
 use rangemap::RangeSet;
 
 use super::RecoveryCheck;
@@ -120,12 +120,18 @@ impl Archiver {
 struct Peer(Option<Source>);
 
 impl BlockSources for Peer {
-    fn open_streams(&self, heights: Range<u64>) -> Vec<ChunkStream<'_>> {
-        let streams = self
-            .0
-            .iter()
-            .map(|it| it.iter_chunks(Height(heights.start)));
-        streams.map(|it| Box::new(it) as ChunkStream).collect()
+    fn list_sources(&self) -> Vec<BlockSource<'_>> {
+        let sources = self.0.iter().map(|source| {
+            Box::new(|heights: Range<u64>| {
+                Box::new(source.iter_chunks(Height(heights.start))) as ChunkStream
+            }) as BlockSource
+        });
+        sources.collect()
+    }
+
+    /// No simulated peer forges history with retired shares.
+    fn confirm_header(&self, _: &LogHeader) -> bool {
+        true
     }
 
     /// One peer says nothing about the others, so no object waits.

@@ -209,6 +209,31 @@ impl<R: Read> ArchiveReader<R> {
 }
 
 impl<R: Read + Seek> ArchiveReader<R> {
+    /// Returns the archive's heights without those that a generation has withdrawn since its export,
+    /// which can leave none. It moves the read position.
+    pub fn find_kept_heights(
+        &mut self,
+        verifier: &LogVerifier,
+    ) -> Result<RangeInclusive<Height>, ArchiveError> {
+        let (first_height, mut last_height) = self.get_heights().into_inner();
+        for (_, kept_height) in verifier.get_table().list_kept_heights() {
+            let height = first_height.max(kept_height.plus(1));
+            if height <= last_height {
+                self.seek_to_height(height)?;
+                let chunk = self
+                    .read_chunk()?
+                    .ok_or(ArchiveError::Unavailable(height))?;
+                // An archive that begins in the generation can also lack a key, which must stay an error.
+                let may_be_withdrawn = height > first_height
+                    || chunk.certified.header.timestamp_ms < verifier.get_min_timestamp_ms(height);
+                if may_be_withdrawn && verifier.verify_certified(&chunk.certified).is_err() {
+                    last_height = kept_height;
+                }
+            }
+        }
+        Ok(first_height..=last_height)
+    }
+
     /// Makes the block at `height` the next one. A wrong index causes an error, here or at the next
     /// read. Version 1 has no index, so the blocks before `height` are decoded once.
     pub fn seek_to_height(&mut self, height: Height) -> Result<(), ArchiveError> {

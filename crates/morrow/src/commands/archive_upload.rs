@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use morrow_keys::check_owner;
 use morrow_node::{ArchiveConfig, ArchiveUrl, Config, OpenArchive};
 use morrow_storage::ArchiveReader;
 use morrow_types::{Genesis, Handover, Height, LogVerifier, Network};
@@ -39,6 +40,14 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let (genesis, verifier) = Genesis::load(&arguments.genesis)?;
+    if let Some(directory) = arguments.archive_url.to_directory() {
+        check_owner(&directory)?;
+    }
+    if let Some(directory) =
+        (arguments.archive_key.parent()).filter(|_| !arguments.archive_key.exists())
+    {
+        check_owner(&Path::new(".").join(directory))?;
+    }
     let config = ArchiveConfig {
         key_file: Some(arguments.archive_key),
         ..ArchiveConfig::new(arguments.archive_url)
@@ -65,7 +74,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     for path in &arguments.archives {
         let heights = upload_file(&store, path, &network, &verifier, &handovers)
             .with_context(|| describe_failure(path))?;
-        uploaded.insert(heights);
+        if !heights.is_empty() {
+            uploaded.insert(heights);
+        }
     }
     for heights in uploaded {
         print_line(format_args!(
@@ -84,7 +95,7 @@ fn open_file(path: &Path, network: &Network) -> Result<ArchiveReader<BufReader<F
     )?)
 }
 
-/// Returns the heights of the file, all of which it has read from the store.
+/// Returns the kept heights of the file, all of which it has read from the store.
 fn upload_file(
     store: &OpenArchive,
     path: &Path,
@@ -94,8 +105,18 @@ fn upload_file(
 ) -> Result<Range<u64>> {
     let publisher = store.publisher.as_ref().expect("the archive has a key");
     let mut file = open_file(path, network)?;
-    let (first, last) = file.get_heights().into_inner();
+    let (first, last) = file.find_kept_heights(verifier)?.into_inner();
+    if last < *file.get_heights().end() {
+        tracing::warn!(
+            ?path,
+            last_kept_height = last.0,
+            "a generation has withdrawn the archive's later blocks"
+        );
+    }
     let heights = first.0..last.plus(1).0;
+    if heights.is_empty() {
+        return Ok(heights);
+    }
     store.archive.verify_heights(&heights)?;
     for gap in store.archive.list_incomplete_heights(&heights)? {
         file.seek_to_height(Height(gap.start))?;

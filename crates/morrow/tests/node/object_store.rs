@@ -21,7 +21,7 @@ impl TestNetwork {
         )
     }
 
-    fn wait_until_pruned(&self, index: usize, height: u64) {
+    pub fn wait_until_pruned(&self, index: usize, height: u64) {
         wait_until("the height is pruned", || {
             self.get_metric(index, "morrow_first_height") > height as f64
         });
@@ -507,4 +507,73 @@ async fn start_beside_an_empty_store_denies_no_archived_block_and_begins_no_arch
 
     let script = "rm validator-0/data/archived-heights";
     assert_eq!(restart_with(&mut network, script).await, Answer::Pruned);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wiped_validator_beside_an_empty_store_denies_no_archived_block() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"]);
+    let url = network.get_store_url();
+    network.run_script("mkdir store");
+    network.edit_config(0, |config| {
+        config.archive = Some(morrow_node::ArchiveConfig::new(url.parse().unwrap()))
+    });
+    network.start_with_retention();
+    let receipt = network.submit_transfers(1, 0).await.remove(0);
+    let height = receipt.certified.header.height.0;
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_pruned(index, height));
+    let restart_with = async |network: &mut TestNetwork, script: &str| {
+        network.stop_validator(0, Signal::TERM);
+        network.run_script(script);
+        network.start_validators(0..1);
+        network.wait_for_metric(0, "morrow_whole", 1.0);
+        let transfer = receipt.transfer.to_ref();
+        (network.request_receipt(0, transfer.get_sender(), transfer.get_id())).await
+    };
+    let busy = Answer::Busy(morrow_api::BusyReason::Behind);
+
+    // With this permit, the directory is like a bucket that finds nothing.
+    let script = "rm -r validator-0/data; mv store volume; mkdir store; touch store/new-archive";
+    assert_eq!(restart_with(&mut network, script).await, busy);
+    network.wait_for_log(0, "lacks blocks that it had before this start");
+    assert_eq!(restart_with(&mut network, "true").await, busy);
+    let script = "rm validator-0/data/archived-heights";
+    assert_eq!(restart_with(&mut network, script).await, Answer::Pruned);
+    let answer = restart_with(&mut network, "rm -r store; mv volume store").await;
+    assert_eq!(answer, Answer::Receipt(receipt.clone()));
+}
+
+#[test]
+fn observer_begins_its_archive_during_an_import() {
+    let mut network = TestNetwork::start(&["--transfer-lifetime-ms", "2000"]);
+    network.wait_for_more_blocks(0, 110);
+    network.read_output("archive export --data-directory validator-0/data --genesis genesis.json --output first.archive");
+    // The import never ends, because the second file cannot be opened without a writer.
+    network.run_script("mkdir store; mkfifo second.archive");
+    network.start_observer(&format!(
+        "--archive-url {} --archive-key archive.key --import first.archive second.archive",
+        network.get_store_url()
+    ));
+    wait_until("the observer has uploaded an object", || {
+        !(network.run_script("find store -name '*.archive'")).is_empty()
+    });
+}
+
+#[test]
+fn upload_refuses_the_directory_of_another_user() {
+    // Only root can create a directory that another user owns.
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let network = TestNetwork::initialize(&[]);
+    for directory in ["store", "keys"] {
+        network.run_script(&format!(
+            "mkdir -p store keys; chown 0 store keys; chown 65534 {directory}"
+        ));
+        let output = network.run_client(&format!(
+            "archive upload day.archive --genesis genesis.json --archive-key keys/archive.key --archive-url {}",
+            network.get_store_url()
+        ));
+        assert_failure(&output, 1, "sudo -u '#65534'");
+        assert_eq!(network.run_script("find store keys -mindepth 1"), "");
+    }
 }

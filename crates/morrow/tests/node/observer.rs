@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::disk_shim::DiskShim;
+use crate::payments::Account;
 use crate::peer_connections::limit_open_files;
 use crate::support::*;
 
@@ -333,4 +334,38 @@ fn frequent_changes_of_the_sources_do_not_stop_the_observer() {
         let status = network.run_json(&format!("status {}", network.get_node_flag(OBSERVER)));
         status[0]["durable_height"].as_u64() > Some(height)
     });
+}
+
+/// Sets the flag with which a conversion marks a state file that may have passed an announcement.
+fn mark_as_converted(state_path: &std::path::Path) {
+    // The sender and the count of networks precede the first one's id, height and timestamp.
+    const FLAGS_OFFSET: usize = 32 + 4 + 32 + 8 + 8;
+    const MAY_LACK_ANNOUNCEMENT: u8 = 32;
+    let connection = rusqlite::Connection::open(state_path).unwrap();
+    let mut summary: Vec<u8> =
+        (connection.query_one("SELECT summary FROM account", (), |row| row.get(0))).unwrap();
+    summary[FLAGS_OFFSET] |= MAY_LACK_ANNOUNCEMENT;
+    let statement = "UPDATE account SET summary = ?, checksum = ?";
+    (connection.execute(statement, (&summary, crc32fast::hash(&summary)))).unwrap();
+}
+
+#[test]
+fn observer_with_a_permanent_gap_answers_for_a_converted_state_file() {
+    let mut network = TestNetwork::initialize(&["--transfer-lifetime-ms", "10000"]);
+    network.start_with_retention();
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_pruned(index, 1));
+    network.start_observer("");
+    let node = network.get_node_flag(OBSERVER);
+    wait_until("the observer is ready, with a gap", || {
+        let status = &network.run_json(&format!("status {node}"))[0];
+        status["is_ready"] == true && status["missing_block_count"].as_u64() > Some(0)
+    });
+    let account = Account::generate_with_flags(&network, "bank", "--genesis genesis.json");
+    let payment = network.run_json(&account.format_single("r1", 1));
+    wait_until("the observer has passed the state file's cursor", || {
+        let status = &network.run_json(&format!("status {node}"))[0];
+        status["durable_height"].as_u64() > payment[0]["height"].as_u64().map(|it| it + 20)
+    });
+    mark_as_converted(&network.directory.path().join("bank.key.state"));
+    network.run_json(&account.format_command("reconcile", &node));
 }

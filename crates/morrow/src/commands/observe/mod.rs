@@ -99,6 +99,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         let observer = Arc::new(Observer::new(replica, network, verifier.into(), sources)?);
         observer.repair_archive()?;
+        // An import must upload and prune too, and its reads block its own task.
+        let tracker = observer.clone();
+        tokio::spawn(async move { tracker.track_source_height().await });
         let reload = {
             let (observer, arguments) = (observer.clone(), arguments.clone());
             move |scope| {

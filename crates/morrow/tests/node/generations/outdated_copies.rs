@@ -132,6 +132,36 @@ fn observer_imports_the_kept_blocks_of_an_archive_with_withdrawn_ones() {
 }
 
 #[test]
+fn upload_passes_the_withdrawn_blocks_of_its_files() {
+    let mut network = TestNetwork::start(&[]);
+    network.read_blocks(0, network.write_receipt("kept.json"));
+    network.back_up_founders();
+    let lost_height = network.write_receipt("lost.json") + 20;
+    network.read_blocks(0, lost_height);
+    network.stop_founders(Signal::TERM);
+    for (name, height) in [("old", 1), ("withdrawn", lost_height)] {
+        network.read_output(&format!(
+            "archive export --data-directory validator-0/data --genesis genesis.json --from-height {height} --output {name}.archive"
+        ));
+    }
+    network.restore_data("0-3");
+    network.read_output("recover rehearse --directory .");
+    network.run_script("mkdir store");
+    let output = network.read_output(&format!(
+        "archive upload withdrawn.archive old.archive --genesis genesis.json --archive-key archive.key --archive-url {}",
+        network.get_store_url()
+    ));
+    let genesis = morrow_types::Genesis::load(&network.get_genesis_path())
+        .unwrap()
+        .0;
+    let kept_height = genesis.to_trust_table().unwrap().get_kept_height();
+    assert_eq!(
+        output.trim(),
+        format!("The archive has heights 1 to {kept_height}")
+    );
+}
+
+#[test]
 fn observer_that_was_paused_during_a_generation_takes_no_withdrawn_block() {
     let mut network = TestNetwork::start(&[]);
     network.back_up_founders();
