@@ -65,6 +65,6 @@ runs with relays, and 10 and 12 s in two runs of an earlier build. Relays were n
 | Find | Validators tell each other whom they reach directly. Only those that claim the peer are asked, in random order, one every 500 ms. | Nobody claims a validator that is down, so it causes no further requests. |
 | Open | The relay dials the peer's address from its own `peer.addresses`. The peer answers only while its consensus thread runs. The bulk connection follows the control connection. | A requester cannot direct it to any other address, and a stalled peer is no broken link. |
 | Replace | A probe follows all data in a tunnel. Above a round trip of 2Δ, another relay takes over if it is a quarter faster. None gets a second turn before the others. | A hostile relay can drop, stall or slow a tunnel. If every path is slow, a change gains nothing. |
-| Return | The direct address is dialed every 250 ms. After any change of route, the old connection still delivers for 3 s. | Neither a repair nor a short outage loses a vote. |
+| Return | The direct address is dialed every 250 ms, and its path must [carry padding](bugs/bulk-tunnel-uses-lossy-relays.md). After any change of route, the old connection still delivers for 3 s. | Neither a repair nor a short outage loses a vote. |
 
 Repeated changes of one connection's route wait for 1 s, doubling up to 64 s. [Limits](../docs/reference/limits.md#fixed-limits) has the relay's budgets. A path has at most one relay, and the simulator models none.

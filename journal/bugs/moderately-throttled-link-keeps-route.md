@@ -1,6 +1,6 @@
 # A link of a few KB/s keeps its direct route
 
-**This is open,** with no attempt. A model that tested the [relay for trickling links](trickling-link-gets-no-relay.md) found it on four real processes, one of them down, at 100 transfers a second.
+**This is narrowed, and still open.** A model that tested the [relay for trickling links](trickling-link-gets-no-relay.md) found it on four real processes, one of them down, at 100 transfers a second.
 
 | Bytes per second | p99, s | Samples with a tunnel, of 20 |
 |---|---|---|
@@ -12,6 +12,8 @@
 
 **Cause, by reading.** Consensus slows down with the link, so an echo seldom takes the 2 s that mark it as throttled. Handshakes pass too, so a new direct link soon replaces a tunnel.
 
-**Option.** Count overtaken echoes across probes, and keep a tunnel longer if throttling caused it. A long path has overtaken echoes too, so that needs the link's least round trip.
+**Fixed part.** A direct path now needs [padding](bulk-tunnel-uses-lossy-relays.md) to replace a tunnel. In one run at 4,000 bytes a second, the tunnel opened after 22 s and stayed. The p99 of single seconds then fell from 3 to 7 s to under 1 s.
+
+**Option.** Count overtaken echoes across probes. It was not built, because a long path has overtaken echoes too. The link's least round trip would exclude that, but not a path that becomes long, which would then count as broken for `/safez`.
 
 **Test.** `known_issue_direct_link_whose_echoes_are_all_overtaken_is_delayed`.

@@ -30,7 +30,7 @@ Blocks in 90 s behind a throttling proxy, in one run each:
 
 ## Cost and limits
 
-Each link carries one more packet in each direction every 2 s. A path that passes handshakes is tried again at intervals of up to 64 s, and each try can stall that link for 3 s.
+Each link carries one more packet in each direction every 2 s. A path that passes handshakes is tried again at intervals of up to 64 s, and each try could stall that link for 3 s, until it [needed padding](bulk-tunnel-uses-lossy-relays.md).
 A throttled bulk link beside a working control link keeps its route, because its probes would wait behind batches. Missing batches are then fetched from other holders.
 A link of a few KB/s [mostly keeps its route](moderately-throttled-link-keeps-route.md).
 

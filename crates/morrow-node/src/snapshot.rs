@@ -115,7 +115,7 @@ fn remove_relayed_voters(status: &mut Status, registry: &Registry) {
         let is_direct = |voter: &MemberId| {
             *voter == member
                 || neighbors.contains(voter.to_address())
-                || (member == status.index && registry.is_neighbor(*voter))
+                || (member == status.index && registry.get_links(*voter).is_direct_neighbor())
         };
         let Some(claim) = &mut status.peers[member.as_usize()].claim else {
             continue;

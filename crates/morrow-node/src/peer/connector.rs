@@ -15,7 +15,7 @@ use super::addresses::PeerAddresses;
 use super::backoff::FlapBackoff;
 use super::dialer::{DelayBoundSource, Dialer};
 use super::handle::MeshHandle;
-use super::handshake::{Connection, Handshaker, Inbound, Purpose};
+use super::handshake::{Connection, Handshaker, Inbound, Purpose, exchange_padding};
 use super::link::Link;
 use super::liveness::scale_timeout;
 use super::path::Route;
@@ -32,6 +32,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const BULK_FAILURE_MEMORY: Duration = Duration::from_secs(120);
 /// How long the direct dial then waits for that tunnel.
 const BULK_TUNNEL_TIME: Duration = Duration::from_secs(2);
+/// A path that passes padding has three round trips for it, and a rate of over 16 KiB/s.
+const PADDING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct ConnectorSetup {
     pub handshaker: Handshaker,
@@ -189,12 +191,23 @@ impl Connector {
         peer: MemberId,
         channel: Channel,
     ) -> Result<()> {
-        let stream = tokio::select! {
+        let mut stream = tokio::select! {
             biased;
             () = self.registry.wait_until(peer, |links| links.is_direct(channel)) => return Ok(()),
             stream = dialer.open_stream() => stream,
         };
+        if self.registry.get_links(peer).keeps_tunnel(channel) {
+            self.check_path(&mut stream).await?;
+        }
         self.open_link(stream, peer, channel, Route::Direct).await
+    }
+
+    /// Fails unless the path of an authenticated `stream` carries large packets in both directions.
+    pub(super) async fn check_path(&self, stream: &mut TlsStream<TcpStream>) -> Result<()> {
+        let limit = scale_timeout(PADDING_TIMEOUT, (self.get_delay_bound)());
+        (timeout(limit, exchange_padding(stream)).await).with_context(|| {
+            format!("the path loses large packets or is slow: padding took over {limit:?}")
+        })?
     }
 
     /// Finishes the handshake on an authenticated `stream`, which then replaces the link of `channel`.
@@ -240,7 +253,7 @@ impl Connector {
             .await?
         {
             Inbound::Link(connection) => self.attach(connection, started_at)?,
-            Inbound::Tunnel(requester) => self.spawn_tunnel(requester),
+            Inbound::Tunnel(requester) => self.accept_tunnel(requester).await,
         }
         Ok(())
     }

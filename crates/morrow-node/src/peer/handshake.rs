@@ -1,6 +1,7 @@
 //! Authenticates a connection, and checks that both ends run the same network and wire format.
 
 mod departure;
+mod padding;
 mod purpose;
 mod upgrade;
 
@@ -17,6 +18,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use self::departure::DepartureNotices;
+pub use self::padding::exchange_padding;
+use self::padding::{PaddingLimiter, accept_padding, offer_padding, read_padded_hello};
 pub use self::purpose::Purpose;
 use self::upgrade::{LEGACY_VERSION, UpgradeNotices};
 use super::path::Route;
@@ -80,6 +83,7 @@ pub struct Handshaker {
     pub(super) roster: Arc<PeerRoster>,
     pub(super) departures: Option<DepartureNotices>,
     upgrades: Option<UpgradeNotices>,
+    padding_limiter: PaddingLimiter,
 }
 
 /// TLS has authenticated another member than the expected one.
@@ -101,6 +105,7 @@ impl Handshaker {
             roster,
             departures: None,
             upgrades: None,
+            padding_limiter: PaddingLimiter::default(),
         }
     }
 
@@ -138,6 +143,7 @@ impl Handshaker {
             IdentityHint::Listener.insert_key(&mut config, member.identity);
         }
         purpose.insert_entry(&mut config);
+        offer_padding(&mut config);
         let result = TlsConnector::from(Arc::new(config))
             .connect(name, socket)
             .await;
@@ -217,8 +223,9 @@ impl Handshaker {
                 .filter(|member| !identities.contains(&member.identity)),
         );
         identities.extend(departed_members.iter().map(|member| member.identity));
-        let (_, config) =
+        let (_, mut config) =
             create_configs(&self.roster.choose_listener_identity(expected), &identities)?;
+        accept_padding(&mut config, &start.client_hello());
         let result = start.into_stream(Arc::new(config)).await;
         let mut stream = result.map_err(describe_tls_error)?.into();
         let identity = get_peer_identity(&stream);
@@ -233,7 +240,7 @@ impl Handshaker {
         let Purpose::Link(route) = purpose else {
             return Ok(Inbound::Tunnel(TunnelRequester { stream, admission }));
         };
-        let hello = read_hello(&mut stream).await?;
+        let hello = read_padded_hello(&mut stream, peer, &self.padding_limiter).await?;
         let channel = if hello.is_bulk {
             Channel::Bulk
         } else {
@@ -341,7 +348,11 @@ async fn read_hello(stream: &mut TlsStream<TcpStream>) -> Result<Hello> {
     let mut bytes = [0; HELLO_BYTES];
     let result = stream.read_exact(&mut bytes).await;
     result.map_err(describe_tls_error)?;
-    borsh::from_slice(&bytes).context("the peer's hello message is malformed")
+    decode_hello(&bytes)
+}
+
+fn decode_hello(bytes: &[u8]) -> Result<Hello> {
+    borsh::from_slice(bytes).context("the peer's hello message is malformed")
 }
 
 fn get_tls_error(error: &std::io::Error) -> Option<&rustls::Error> {

@@ -74,6 +74,18 @@ impl PeerLinks {
         is_working(Channel::Control) || (self.is_neighbor() && is_working(Channel::Bulk))
     }
 
+    /// Returns whether `channel` has a tunnel that only a tested direct path may replace. The probes
+    /// of a bulk tunnel wait behind its data, so their delay is no reason to leave it.
+    pub(super) fn keeps_tunnel(&self, channel: Channel) -> bool {
+        self.get_relay(channel).is_some()
+            && (channel == Channel::Bulk || self.get_delay(channel).is_none())
+    }
+
+    /// Returns whether the peer is a neighbor, and needs no relay for its batches either.
+    pub fn is_direct_neighbor(&self) -> bool {
+        self.is_neighbor() && self.is_direct(Channel::Bulk)
+    }
+
     pub(super) fn has_lost_only_bulk(&self) -> bool {
         self.is_neighbor() && self.get_route(Channel::Bulk).is_none()
     }
@@ -116,7 +128,7 @@ struct PeerState {
 pub struct Registry {
     peers: Vec<Arc<watch::Sender<PeerState>>>,
     next_id: AtomicU64,
-    /// Notified when the [`PathStatus`] of any link changes.
+    /// Notified when any link opens, or its [`PathStatus`] changes.
     path_changes: watch::Sender<()>,
 }
 
@@ -181,6 +193,7 @@ impl Registry {
             }
             is_accepted
         });
+        self.path_changes.send_replace(());
         is_accepted.then(|| Registration {
             peer: state.clone(),
             path_changes: self.path_changes.clone(),
@@ -233,7 +246,7 @@ impl Registry {
         let is_relay = |peer: &MemberId| {
             let links = self.get_links(*peer);
             *peer != target
-                && links.is_neighbor()
+                && links.is_direct_neighbor()
                 && links.get_neighbors().contains(target.to_address())
         };
         (0..self.peers.len() as u16)
@@ -295,6 +308,10 @@ impl PeerState {
 impl Registration {
     pub fn get_incarnation(&self) -> u64 {
         self.incarnation
+    }
+
+    pub fn get_peer_links(&self) -> PeerLinks {
+        self.peer.borrow().links
     }
 
     pub fn publish_status(&self, status: PathStatus) {

@@ -772,6 +772,62 @@ async fn relay_opens_tunnels_only_to_its_neighbors() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_relay_evicts_a_tunnel_only_for_a_valid_request() {
+    let network = TestNetwork::new(1);
+    let target = network.start_endpoint(0, Channel::Control, &[]).await;
+    let addresses = [target.address.clone()];
+    let relay = (network.start_limited_endpoint(2, Channel::Control, &addresses, 2)).await;
+    let open_stream = async |requester| {
+        let socket = TcpStream::connect(&relay.address).await.unwrap();
+        let handshaker = network.create_handshaker(requester);
+        let handshake = handshaker.authenticate_peer(socket, MemberId(2), Purpose::Tunnel);
+        handshake.await.unwrap()
+    };
+    let open_tunnel = async |requester, target: u16| {
+        let mut stream = open_stream(requester).await;
+        stream.write_all(&encode(&(target, false))).await.unwrap();
+        stream.read_u8().await.ok().map(|_| stream)
+    };
+    let (deadline, mut tunnels) = (Instant::now() + TIMEOUT, Vec::new());
+    while tunnels.len() < 2 {
+        assert!(Instant::now() < deadline);
+        tunnels.extend(open_tunnel(1, 0).await);
+        // The relay takes two requests a second.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    // The check of an address names no target.
+    drop(open_stream(3).await);
+    assert!(open_tunnel(3, u16::MAX).await.is_none());
+    let closure = tokio::time::timeout(Duration::from_millis(500), tunnels[1].read_u8());
+    assert!(closure.await.is_err(), "the relay has evicted a tunnel");
+    assert!(open_tunnel(3, 0).await.is_some());
+    assert!(tunnels[1].read_u8().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn listener_returns_padding_at_a_limited_rate() {
+    let network = TestNetwork::new(1);
+    let listener = network.start_endpoint(0, Channel::Control, &[]).await;
+    let handshaker = network.create_handshaker(1);
+    let open_stream = async |_| {
+        let socket = TcpStream::connect(&listener.address).await.unwrap();
+        let purpose = Purpose::Link(Route::Direct);
+        (handshaker
+            .authenticate_peer(socket, MemberId(0), purpose)
+            .await)
+            .unwrap()
+    };
+    let mut streams = futures::future::join_all((0..50).map(open_stream)).await;
+    let exchanges = streams.iter_mut().map(handshake::exchange_padding);
+    let results = futures::future::join_all(exchanges).await;
+    let passed_count = results.iter().flatten().count();
+    assert!(
+        (4..50).contains(&passed_count),
+        "passed_count={passed_count}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tunnel_opens_while_no_shared_permit_is_free() {
     let network = TestNetwork::new(1);
     let mut target = network.start_endpoint(0, Channel::Control, &[]).await;

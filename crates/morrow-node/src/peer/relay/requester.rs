@@ -183,10 +183,16 @@ impl Connector {
             target,
             Purpose::Link(Route::Relayed(relay)),
         );
+        let mut stream = (self.apply_timeout(handshake).await).with_context(describe_relay)?;
+        let round_trip = started_at.elapsed();
+        // Only batches fail on the direct path, and a hop of this relay can share that path.
+        if channel == Channel::Bulk && self.registry.is_neighbor(target) {
+            (self.check_path(&mut stream).await).with_context(describe_relay)?;
+        }
         Ok(Tunnel {
             relay,
-            stream: (self.apply_timeout(handshake).await).with_context(describe_relay)?,
-            round_trip: started_at.elapsed(),
+            stream,
+            round_trip,
         })
     }
 }

@@ -171,17 +171,30 @@ impl<'a> Quota<'a> {
 }
 
 impl Connector {
-    /// Serves the request in a task of its own, which the listener does not count as a handshake.
-    pub(in crate::peer) fn spawn_tunnel(self: Arc<Self>, requester: TunnelRequester) {
+    /// Reads the request as a part of the handshake, and serves it in a task of its own. A peer that
+    /// only authenticates this validator's address sends none, and so takes no slot.
+    pub(in crate::peer) async fn accept_tunnel(self: Arc<Self>, mut requester: TunnelRequester) {
+        let read_request = async {
+            let mut bytes = [0; REQUEST_BYTES];
+            requester.stream.read_exact(&mut bytes).await?;
+            Ok(borsh::from_slice(&bytes)?)
+        };
+        let Ok(request) = self.apply_timeout(read_request).await else {
+            return;
+        };
         tokio::spawn(async move {
             let peer = requester.admission.sender.member;
-            if let Err(error) = self.serve_tunnel(requester).await {
+            if let Err(error) = self.serve_tunnel(requester, request).await {
                 tracing::debug!(%peer, "refused or ended a tunnel: {error:#}");
             }
         });
     }
 
-    async fn serve_tunnel(&self, requester: TunnelRequester) -> Result<()> {
+    async fn serve_tunnel(
+        &self,
+        requester: TunnelRequester,
+        TunnelRequest { target, is_bulk }: TunnelRequest,
+    ) -> Result<()> {
         let TunnelRequester {
             mut stream,
             admission,
@@ -195,22 +208,19 @@ impl Connector {
             "the requester is not a member of epoch {}",
             change.epoch
         );
+        ensure!(
+            target != sender.member && self.registry.is_neighbor(target),
+            "the target {target} is not a neighbor"
+        );
         let quota = (self.relay_server).get_quota(sender.member, change.members.len());
         let slot = quota.reserve_tunnel().await?;
         let connect_target = async {
-            let mut bytes = [0; REQUEST_BYTES];
-            stream.read_exact(&mut bytes).await?;
-            let TunnelRequest { target, is_bulk } = borsh::from_slice(&bytes)?;
-            ensure!(
-                target != sender.member && self.registry.is_neighbor(target),
-                "the target {target} is not a neighbor"
-            );
             let socket = self.connect_socket(target).await?;
             stream.write_u8(CONFIRMATION).await?;
             stream.flush().await?;
-            Ok((socket, is_bulk))
+            Ok(socket)
         };
-        let (mut target_socket, is_bulk) = self.apply_timeout(connect_target).await?;
+        let mut target_socket = self.apply_timeout(connect_target).await?;
         let mut requester_socket = discard_session(stream);
         let byte_rate = if is_bulk {
             (change.get_data_budget() as usize / 2).max(CONTROL_BYTE_RATE)

@@ -148,6 +148,56 @@ async fn bulk_link_that_keeps_failing_beside_a_working_control_link_is_relayed()
     }
 }
 
+/// Returns four validators, of which 0 loses large packets to 1 and 2, and has bulk tunnels through 3.
+async fn start_with_bulk_tunnels() -> ProxiedNetwork {
+    let proxied = ProxiedNetwork::start(4);
+    for (dialer, listener) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+        (proxied.proxies[dialer][listener].loses_large_writes).store(true, Relaxed);
+    }
+    let network = &proxied.network;
+    let submit_transfers = async {
+        loop {
+            network.submit_transfers(100, 4_000).await;
+        }
+    };
+    let wait_for_tunnels = async {
+        while network.get_metric(3, RELAYED_TUNNELS) != 2.0
+            || network.get_metric(0, RELAYED_PEERS) != 2.0
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = submit_transfers => {}
+        result = tokio::time::timeout(TIMEOUT, wait_for_tunnels) => result.unwrap(),
+    }
+    proxied
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bulk_tunnels_stay_until_the_direct_paths_carry_large_packets() {
+    let proxied = start_with_bulk_tunnels().await;
+    // Each end dials the direct path at least twice in this time.
+    for _ in 0..100 {
+        assert_eq!(proxied.network.get_metric(0, RELAYED_PEERS), 2.0);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    for proxies in proxied.proxies.iter().flatten() {
+        proxies.loses_large_writes.store(false, Relaxed);
+    }
+    proxied.network.wait_for_metric(0, RELAYED_PEERS, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relay_of_only_bulk_links_is_not_safe_to_stop() {
+    let network = &start_with_bulk_tunnels().await.network;
+    let height = network.get_metric(0, "morrow_durable_height") + 20.0;
+    wait_until("20 more blocks are durable", || {
+        network.get_metric(0, "morrow_durable_height") >= height
+    });
+    assert_eq!(network.get_metric(3, "morrow_safe_to_stop"), 0.0);
+}
+
 /// Validator 2 is the first relay, and `disturb` applies to its tunnels but not to its own links.
 async fn check_relay_is_replaced(disturb: impl Fn(&Connection)) {
     let mut proxied = ProxiedNetwork::start(3);
