@@ -64,6 +64,7 @@ fn known_issue_overload_of_slow_processors_keeps_the_p99_under_ten_seconds() {
     let report = run(&scenario).unwrap();
     assert_only_check_fails(&report, Check::NotCaughtUp);
     let p99 = report.latency_ms.get_percentiles().p99;
+    assert!(p99 < 12_000.0, "p99={p99}");
     assert!(p99 < 10_000.0, "known issue: p99={p99}");
 }
 
