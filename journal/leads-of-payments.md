@@ -21,6 +21,7 @@ Models noted these while they tested releases 0.4.0 to 0.5.1.
 | A copy that `cp` restores in place, or one of release 0.5.0, does not wait. | [copied-state-pays-file-twice](bugs/copied-state-pays-file-twice.md) |
 | A gateway does not fetch the earlier receipts of its predecessors. | [predecessor-receipts-are-not-fetched](bugs/predecessor-receipts-are-not-fetched.md) |
 | An old kill blocks `--skip-pruned` after a generation. | [old-kill-blocks-skip-after-generation](bugs/old-kill-blocks-skip-after-generation.md) |
+| The rule for files ignores a pending competing spelling. | [file-ignores-competing-spelling](bugs/file-ignores-competing-spelling.md) |
 | The manual's backup command works only once. | It now replaces the previous backup. |
 | An idle master key needs `--skip-pruned` more than once. | The manual was wrong. |
 
@@ -39,11 +40,20 @@ A conversion after a restore [sets aside](bugs/downgrade-loses-write-ahead-log.m
 | A gateway that is behind rejects what another deadline has paid. | By reading, the rejection says that it is final only for its own deadline, and no block can contradict that. |
 | A lookup says `pending` after the deadline. | By reading, a lookup has no deadline, and a request with a later one can share the attempt until the slot ends. |
 | After a generation, an attempt that a deadline has rejected is listed as possibly acknowledged. | By reading it is, because a request with a later deadline may share the attempt. The rejected request's repeat is rejected again, so the entry pays nothing. |
+| A token's new login does not compare the public key. | By reading, every session compares it with the first one's. |
+
+## Read, and left as they are
+
+| Lead | Why |
+|---|---|
+| A false `first_height` makes the fetch of earlier receipts retry for ever. | It does. Giving up while a node claims the block would let an outage lose receipts, and no payment waits for the fetch. |
+| Late payments that 0.5.0 has read stop no successor. | The successor knows those payments, and the copy's next one stops it. |
+| On a short list, one hostile report lets a converted copy of a replaced key pay while its own validator is down. | Such a list has no honest majority to ask, and needing every node [stopped keys](bugs/silent-node-delays-converted-key.md). The next start asks again. |
+| A second successor pays unannounced in a slot whose id the first has taken. | It announces in the next slot. Waiting would let a thief of the old key stop it for good. |
 
 ## Not tried
 
 - A reference window never deletes the receipts of a converted file's old table.
 - A refused PIN ends a gateway with code 1, so a supervisor that restarts it can lock the token.
-- A token's new login finds its key by the label, and does not compare the public key.
 - A rerun of `submit --receipt` does not sync the directory if a killed run's file is visible.
 - `reconcile` with a replaced key lists as lost what its successor has paid again.

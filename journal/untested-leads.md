@@ -61,8 +61,6 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Votes | The vote serial covers neither `CandidateHeld` nor stored votes. |
 | Links | Resends in a long guarded view may approach a peer's control limit at 150 validators. A hostile handover costs one pairing for each real link, once a second. |
 | Relays | Address probes can evict live tunnels from a full relay, and control tunnels may leave no slot for bulk ones. With 150 processes and 50 relays on six saturated cores, up to 22 lanes had no receipt for 75 s. Seen once. |
-| Payments | The file rule ignores a pending competing spelling. A false `first_height` may make the fetch of earlier receipts retry for ever. Late payments that 0.5.0 has read stop no successor. |
-| Payments | On a short list, one hostile node's report can let a converted copy of a replaced key pay while its own validator is down. A second successor can pay unannounced in a slot whose id the first has taken. |
 | Proxies | A failed reload of HAProxy by `-sf` loses its inner socket until the next reload. [Real, and open](bugs/haproxy-reload-loses-inner-socket.md). |
 | Archive | These three were real, and are fixed. [A wiped node took an empty bucket for a new one](bugs/wiped-node-beside-empty-bucket-answers-pruned.md), [an observer uploaded nothing during `--import`](bugs/import-begins-no-archive.md), and [a loopback endpoint became a proxy](bugs/loopback-store-becomes-proxy.md). |
 | Recovery | A generation ignores `max_outage_seconds`. `approve` accepts false timestamps in a copy of the sender index. One recovery with four damaged data logs stopped at a block that probably nobody had. |

@@ -133,7 +133,7 @@ pub fn run_with_log_queue(body: impl FnOnce() -> Result<()>) -> Result<()> {
     }));
     let result = body();
     let exit_code = i32::from(result.is_err());
-    schedule_exit(move || process::exit(exit_code));
+    schedule_exit(move || crate::signals::exit_process(exit_code));
     drop(flush_guard);
     result
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{SIGHUP, SigSet};
@@ -21,6 +22,21 @@ pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+static SKIPS_EXIT_HANDLERS: AtomicBool = AtomicBool::new(false);
+
+/// Must precede the loading of a C library whose exit handlers would free what another thread is using.
+pub fn skip_exit_handlers() {
+    SKIPS_EXIT_HANDLERS.store(true, Ordering::Relaxed);
+}
+
+/// Like [`std::process::exit`], and obeys [`skip_exit_handlers`]. It may not flush standard output.
+pub fn exit_process(exit_code: i32) -> ! {
+    if SKIPS_EXIT_HANDLERS.load(Ordering::Relaxed) {
+        signal_hook::low_level::exit(exit_code);
+    }
+    std::process::exit(exit_code)
 }
 
 /// Makes SIGINT and SIGTERM end the process at once with exit code 0, even without a runtime.
@@ -42,7 +58,7 @@ pub async fn run_interruptible_start<T, F: Future<Output = Result<T>>>(
     let listener = tokio::spawn(async move {
         stop_signal.await;
         if !sender.is_closed() {
-            std::process::exit(exit_code);
+            exit_process(exit_code);
         }
     });
     let value = start.await?;

@@ -17,7 +17,7 @@ mod process_flags;
 mod reference_pages;
 mod upgrade;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use clap::{Parser, Subcommand};
 
@@ -82,7 +82,14 @@ struct CommandLine {
     logging: logging::Arguments,
 }
 
-fn main() -> ExitCode {
+fn main() {
+    let exit_code = run_command();
+    // Each result has been written, or has reported its failure.
+    drop(std::io::stdout().flush());
+    morrow_service::signals::exit_process(exit_code.into())
+}
+
+fn run_command() -> u8 {
     if let Err(error) = upgrade::execute_selected_release() {
         return output::report_error(&error);
     }
@@ -95,7 +102,7 @@ fn main() -> ExitCode {
     #[cfg(target_os = "linux")]
     process_flags::set_process_flags();
     match command_line.command.run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => 0,
         Err(error) => output::report_error(&error),
     }
 }

@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::io::{self, Write};
-use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use morrow_service::dependencies::RetriesExhausted;
@@ -78,15 +77,15 @@ pub fn print_json(value: &impl serde::Serialize) -> anyhow::Result<()> {
 }
 
 /// Prints `error` with its causes and returns the exit code.
-pub fn report_error(error: &anyhow::Error) -> ExitCode {
+pub fn report_error(error: &anyhow::Error) -> u8 {
     if !error.is::<OutputClosed>() {
         write_error(&format!("{error:#}"));
     }
     if error.is::<RetriesExhausted>() || error.is::<crate::upgrade::SwitchError>() {
-        return ExitCode::from(TEMPORARY_FAILURE_CODE);
+        return TEMPORARY_FAILURE_CODE;
     }
     let is_usage_error = error.is::<UsageError>() || error.is::<morrow_ceremony::InvalidArgument>();
-    ExitCode::from(if is_usage_error { 2 } else { 1 })
+    if is_usage_error { 2 } else { 1 }
 }
 
 fn write_error(message: &str) {
@@ -101,11 +100,11 @@ fn write_error(message: &str) {
 }
 
 /// Prints an error of the argument parser, which quotes an invalid value without escaping it.
-pub fn report_parse_error(error: &clap::Error) -> ExitCode {
+pub fn report_parse_error(error: &clap::Error) -> u8 {
     let _ = write!(
         io::stderr(),
         "{}",
         escape_controls(&error.to_string(), &['\n'])
     );
-    ExitCode::from(2)
+    2
 }

@@ -8,8 +8,8 @@ use morrow_types::TransferId;
 use rangemap::RangeInclusiveSet;
 
 use super::{Engine, Entry, RowBounds};
-use crate::Timestamp;
 use crate::file_rule::EarlierPayment;
+use crate::{Reference, Timestamp};
 
 const ROWS_PER_PAGE: u64 = 65_536;
 
@@ -190,10 +190,19 @@ impl Engine {
         }
     }
 
-    fn visit_attempts(&self, first_number: u64, visit: impl FnMut(EarlierPayment)) {
+    fn visit_attempts(&self, first_number: u64, mut visit: impl FnMut(EarlierPayment)) {
         let attempts = self.attempts.list_from(first_number);
-        let unexpired = attempts.iter().filter(|it| !self.is_expired(it));
-        unexpired.map(|it| self.describe_entry(it)).for_each(visit);
+        for attempt in attempts.iter().filter(|it| !self.is_expired(it)) {
+            visit(self.describe_entry(attempt));
+            for (text, competitor) in &attempt.competitors {
+                visit(EarlierPayment {
+                    reference: Some(Reference(text.clone())),
+                    fingerprint: Some(competitor.fingerprint),
+                    unfinished_file: None,
+                    ..self.describe_entry(attempt)
+                });
+            }
+        }
     }
 
     fn visit_rows(

@@ -765,6 +765,27 @@ fn spelling_that_has_competed_for_an_id_is_pending_like_any_attempt() {
 }
 
 #[test]
+fn rule_for_files_sees_a_pending_spelling_that_competes_for_an_id() {
+    let mut scenario = Scenario::new(None);
+    let [first, mut second, mut row] = ["a", "A", "b"].map(create_order);
+    (second.payment.amount, row.payment.amount) = (77, 77);
+    scenario.send_order(&first);
+    scenario.send_order(&second);
+    let created = Timestamp(scenario.validators.clock_ms);
+    let mut rule = crate::file_rule::FileRule::new(created, Default::default(), [&row].into_iter());
+    scenario.run_job(|engine| {
+        let scan = crate::engine::HistoryScan::Since(created);
+        engine
+            .visit_history_page(scan, |it| rule.add_payment(it))
+            .unwrap()
+    });
+    assert!(matches!(
+        rule.check_unpaid_row(&row),
+        Some(Refusal::EqualPayment { .. })
+    ));
+}
+
+#[test]
 fn generation_does_not_revive_the_unrecorded_attempts_of_kept_blocks() {
     for (lost_count, expected) in [(1, false), (2, true)] {
         let mut scenario = Scenario::new(None);

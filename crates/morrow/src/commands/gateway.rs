@@ -210,7 +210,7 @@ async fn run_gateway(arguments: Arguments) -> Result<()> {
     }));
     server.serve_requests(listener, stop_signal).await?;
     // Closing the state file waits for its disk. Abandoning it is as safe as a crash.
-    schedule_exit(|| std::process::exit(0));
+    schedule_exit(|| morrow_service::signals::exit_process(0));
     Ok(())
 }
 

@@ -40,6 +40,8 @@ struct Pool {
 impl Token {
     /// Logs in, and returns the token with the public key.
     pub fn open(uri: KeyUri) -> Result<(Self, PublicKey)> {
+        // A signature can outlast its request, and a token can hang, so nothing joins the signing threads.
+        morrow_service::signals::skip_exit_handlers();
         let token = Self {
             module: Pkcs11::new(&uri.module_path)
                 .with_context(|| format!("cannot load {}", uri.module_path.display()))?,

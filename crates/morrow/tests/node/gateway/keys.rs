@@ -158,6 +158,31 @@ impl<'a> Token<'a> {
     }
 }
 
+/// They would free what a signing thread is using. glibc logs each library's destructor, which is one of them.
+#[test]
+fn process_with_a_token_runs_no_exit_handlers() {
+    let network = TestNetwork::initialize(&[]);
+    let uri = Token::create(&network).generate_key("payments", "");
+    for (flags, expected) in [
+        ("a.key".into(), true),
+        (format!("b.key --pkcs11 {uri}"), false),
+    ] {
+        let mut command = network.create_client_command(&format!("keygen --output {flags}"));
+        command.env(
+            "SOFTHSM2_CONF",
+            network.directory.path().join("softhsm.conf"),
+        );
+        let output = command.env("LD_DEBUG", "libs").output().unwrap();
+        assert!(
+            output.status.success() && !output.stdout.is_empty(),
+            "{output:?}"
+        );
+        let log = String::from_utf8_lossy(&output.stderr);
+        let is_destructor = |line: &str| line.contains("calling fini") && line.contains("libgcc_s");
+        assert_eq!(log.lines().any(is_destructor), expected, "{log}");
+    }
+}
+
 #[test]
 fn token_pays_with_no_key_whose_seed_a_key_file_can_have() {
     let network = TestNetwork::start(&[]);
