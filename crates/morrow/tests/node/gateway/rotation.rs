@@ -1,7 +1,5 @@
 //! A retry across the replacement of a key pays nothing.
 
-use std::collections::BTreeSet;
-
 use morrow_payments::Timestamp;
 
 use super::*;
@@ -218,11 +216,9 @@ fn successor_stops_once_its_predecessor_has_paid_after_the_cutover() {
     new.assert_paid(&network, [2]);
 }
 
-fn count_announcements(network: &TestNetwork) -> usize {
+fn list_announcements(network: &TestNetwork) -> Vec<Value> {
     let transfers = network.read_ordered_transfers();
-    // A single key sends each one twice, with the same id.
-    let announcements = transfers.iter().filter(|it| is_announcement(it));
-    BTreeSet::from_iter(announcements.map(|it| it["id"].as_str())).len()
+    transfers.into_iter().filter(is_announcement).collect()
 }
 
 #[test]
@@ -231,13 +227,21 @@ fn outdated_copy_repeats_no_payment_of_the_successor() {
     let [old, new] = replace_key_without_its_copy(&network);
     network.run_json(&new.format_command("reconcile", ""));
     network.run_json(&(new.write_rows(&network, [1]) + " --dry-run"));
-    assert_eq!(count_announcements(&network), 0);
+    assert!(list_announcements(&network).is_empty());
     for amount in 1..=2 {
         network.run_json(&new.format_single(&format!("r{amount}"), amount));
     }
     assert_failure(&pay_with_copy(&network, &old, "r1"), 1, "has been replaced");
     old.assert_paid(&network, []);
-    assert_eq!(count_announcements(&network), 1);
+    let announcements = list_announcements(&network);
+    let [derived, own] = &announcements[..] else {
+        panic!("{announcements:?}");
+    };
+    assert_eq!(
+        (&derived["id"], &own["sender"]),
+        (&own["id"], &json!(old.key))
+    );
+    assert_ne!(derived["sender"], own["sender"]);
     let summary = network.run_json(&new.format_command("reconcile", ""));
     assert_eq!(summary[0]["paid_count"], 2);
 }
@@ -312,7 +316,7 @@ fn idle_gateway_of_a_master_key_announces_the_cutover_before_it() {
     let new = Account::generate_with_flags(&network, "new", &format!("{flags} --accounts"));
     let _gateway = GatewayProcess::spawn(&network, &new, 0, "");
     wait_until("the cutover is announced", || {
-        count_announcements(&network) > 0
+        !list_announcements(&network).is_empty()
     });
     let command = old.format_single("r1", 1).replace("old.key", "copy.key");
     network.run_json(&(command + " --account a"));
