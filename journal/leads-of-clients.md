@@ -19,4 +19,4 @@ These were only read again.
 | `sink postgres --to-height` asks no node. | No longer: it confirms the generation first. |
 | A search refuses an unready observer's block once a ready node has pruned it. | Intended, because that block may be one that the network has lost. |
 | Python and Rust accept different alterations of `generations` and `trust` in a genesis file. | The file is the root of trust, so whoever alters it can do more. An invalid group key verifies nothing. |
-| A validator that backfills can store a block that retired shares have forged. | History is fetched downward, against each successor's `previous`. A validator that is a few blocks behind a handover fetches upward, and [does store one](bugs/upward-fetch-stores-forged-block.md). |
+| A validator that backfills can store a block that retired shares have forged. | History is fetched downward, against each successor's `previous`. A validator that is a few blocks behind a handover fetched upward, and [did store one](bugs/upward-fetch-stores-forged-block.md), which is fixed. |

@@ -1,18 +1,23 @@
-# A validator just behind a handover stores a forged block
+# A validator just behind a handover stored a forged block
 
-**This is open.** A model noted the lead while it read the catch-up, and a scripted test of the core confirms it. It has not run on real processes.
+A model noted the lead while it read the catch-up, and a scripted test of the core confirmed it. It has not run on real processes.
 
 **Symptom.** A member at height 3 adopts the handover at height 6. One hostile member then sends it a block 4 that the retired key has certified, and it makes that block durable.
 
-**Cause.** A short gap is fetched upward, so a block is compared only with its predecessor. History is fetched downward, against the digest in each successor, which retired shares cannot forge.
+**Cause.** A short gap is fetched upward, so a block was compared only with its predecessor. History is fetched downward, against the digest in each successor, which retired shares cannot forge.
 
-**Idea.** Below a handover that retires the key, jump to the handover and fetch downward, as after a long gap.
+**Fix.** A downloaded block of a retired key is stored only once the hash chain from the epoch's handover has reached it. The validator learns those digests downward, with the usual parallel downloads, and then stores the blocks upward.
+A jump to such a height goes to the handover instead. The block that must extend the log before a long jump is checked, and not stored. If peers refuse a block of the chain, the validator jumps.
 
-A second model weighed that and one other design, and built neither. **A fix is left to try.**
-
-| Option | What it must still solve |
+| Option | Why not |
 |---|---|
-| Jump to the handover | The validator would download its whole duplicate window again, 330 blocks, before it votes. That would hit every validator that is a block behind at an ordinary change of keys. |
-| Learn the digests downward into `required_digests`, and then fetch upward | It costs a round trip for each block. The link block before a long jump, and a jump's target below the handover, are still taken unlinked, and a pruned block must still lead to a jump. |
+| Always jump to the handover | The validator would download its whole duplicate window again, 330 blocks, before it votes. That would hit every validator that is a block behind at an ordinary change of keys. |
+| Keep the whole gap in memory | It can be a whole duplicate window of full blocks. |
+| Request only headers | It needs a new message, and 0.5.0 would not answer it. |
 
-**Test.** `known_issue_member_behind_a_known_handover_stores_no_block_of_the_retired_key`.
+**Cost.** A gap that exceeds the parallel downloads, 2 to 16 blocks, is downloaded up to twice. A longer one than the duplicate window leads to a jump, as before.
+
+**Limits.** A validator that does not know the handover yet still believes its own epoch's key, and stops once it learns that its log differs. A forged block that does not extend the log can stop a validator before a long jump.
+Below a block that a quorum has lost, nothing proves the hash chain.
+
+**Tests.** `member_behind_a_known_handover_stores_no_block_of_the_retired_key` and `jump_below_a_known_handover_stores_no_block_of_the_retired_key` failed without the fix. `lost_block_below_a_known_handover_leads_to_a_jump` guards its liveness.

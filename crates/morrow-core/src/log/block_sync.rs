@@ -33,6 +33,8 @@ pub(crate) struct BlockSync {
     /// Since when the durable height has been below `network_height` without rising.
     pub(super) waiting_since: Duration,
     pub(super) jump_height: Option<Height>,
+    /// The highest block below the epoch's handover whose group key is retired, or 0.
+    pub(super) retired_height: Height,
     /// The next block, counting down, whose keys the duplicate window lacks. 0 if it is complete.
     pub(super) window_height: Height,
     /// The timestamp of the block above `window_height`.
@@ -72,6 +74,7 @@ impl BlockSync {
             max_live_lag: compute_max_live_lag(io.get_block_interval()),
             waiting_since: io.now,
             jump_height: None,
+            retired_height: Height(0),
             window_height: height,
             window_timestamp_ms: u64::MAX,
             oldest_known: None,

@@ -59,6 +59,16 @@ impl Log {
     /// Makes the verified `handover` into the epoch of `io` a target of catch-up.
     pub fn add_handover(&mut self, io: &Context, handover: &Handover) {
         self.sync.downloads.handover = Some(Arc::new(handover.to_block()));
+        let header = &handover.certified.header;
+        let previous_height = header.height.minus(1);
+        if let Some(link) = handover.list_key_links().last()
+            && header.height <= self.sync.max_height
+        {
+            self.sync.retired_height = link.certified.header.height.min(previous_height);
+            if self.get_durable_height() < self.sync.retired_height {
+                self.require_digest(previous_height, header.previous);
+            }
+        }
         self.sync.raise_target(
             io,
             self.get_durable_height(),

@@ -1,5 +1,6 @@
 //! Which handovers and certificates a member accepts while group keys change.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use morrow_core::{Input, Sender};
@@ -170,34 +171,107 @@ fn certificate_of_an_unknown_key_is_an_offense_only_within_the_epoch() {
     }
 }
 
-/// The member fetches the blocks below the handover upward, before it can compare them with it.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_member_behind_a_known_handover_stores_no_block_of_the_retired_key() {
+/// Returns `count` empty blocks after `parent`, which the key of genesis has certified.
+fn create_chain(
+    cluster: &Cluster,
+    parent: &BlockChunk,
+    count: u64,
+    interval_ms: u64,
+) -> BTreeMap<Height, BlockChunk> {
+    let mut header = parent.certified.header;
+    BTreeMap::from_iter((0..count).map(|_| {
+        header = LogHeader {
+            height: header.height.plus(1),
+            view: View(header.view.0 + 1),
+            timestamp_ms: header.timestamp_ms + interval_ms,
+            previous: header.compute_digest(),
+            ..header
+        };
+        let chunk = BlockChunk {
+            certified: certify_header(cluster, header, 0),
+            ..parent.clone()
+        };
+        (header.height, chunk)
+    }))
+}
+
+/// Member 0 lacks `gap` blocks below a handover that retires the key. The first answer for each height
+/// is forged. No peer has the block that is `lost_depth` below the handover.
+fn check_catch_up_below_handover(gap: u64, lost_depth: Option<u64>) {
     let mut cluster = start_isolated_member();
     cluster.run_for(1000);
-    let height = cluster.get_status(0).durable_height;
-    let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
-    let mut forged = reader.read_chunk(height, 0).unwrap().unwrap();
-    let tip = forged.certified.header;
-    let header = LogHeader {
-        height: height.plus(1),
-        view: View(tip.view.0 + 1),
-        timestamp_ms: tip.timestamp_ms + 1,
-        previous: tip.compute_digest(),
-        ..tip
+    let read_chunk = |cluster: &Cluster, height| {
+        let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
+        reader.read_chunk(height, 0).unwrap()
     };
-    forged.certified = certify_header(&cluster, header, 0);
+    let tip = read_chunk(&cluster, cluster.get_status(0).durable_height).unwrap();
+    let mut blocks = create_chain(&cluster, &tip, gap, 1000);
+    let mut forged_blocks = create_chain(&cluster, &tip, gap, 999);
+    let last = blocks.values().last().unwrap().certified.header;
     let mut handover = create_handover(&cluster, 1);
     let header = LogHeader {
-        height: height.plus(3),
+        height: last.height.plus(1),
+        timestamp_ms: last.timestamp_ms + 1000,
+        previous: last.compute_digest(),
         ..handover.certified.header
     };
     handover.certified = certify_header(&cluster, header, 0);
-    assert_eq!(offer_handover(&mut cluster, handover), 1);
-    for _ in 0..10 {
-        let chunk = Message::BlockChunk(Arc::new(forged.clone()));
-        send_in_epoch(&mut cluster, 1, chunk);
+    if let Some(depth) = lost_depth {
+        blocks.remove(&header.height.minus(depth));
+        // Below a lost block, nothing proves the hash chain.
+        forged_blocks.retain(|height, _| *height >= header.height.minus(depth));
     }
-    assert_eq!(cluster.get_status(0).durable_height, height, "known issue");
+    cluster.sent.clear();
+    assert_eq!(offer_handover(&mut cluster, handover), 1);
+
+    for _ in 0..10_000 {
+        for (from, to, message) in std::mem::take(&mut cluster.sent) {
+            let (0, Some(to), Message::GetBlock { height, .. }) = (from, to, message) else {
+                continue;
+            };
+            let answer = match forged_blocks
+                .remove(&height)
+                .or(blocks.get(&height).cloned())
+            {
+                Some(chunk) => Message::BlockChunk(Arc::new(chunk)),
+                None => Message::BlockUnavailable {
+                    height,
+                    held_height: height.minus(1),
+                    last_height: header.height,
+                },
+            };
+            let from = Sender::from(&cluster.genesis.change.members[to]);
+            let message = Envelope::new(1, answer);
+            cluster.handle(0, Input::Message { from, message });
+        }
+        cluster.run_for(5);
+        if blocks.keys().all(|it| read_chunk(&cluster, *it).is_some()) {
+            break;
+        }
+    }
+    for (height, block) in &blocks {
+        let stored = read_chunk(&cluster, *height).map(|chunk| chunk.certified);
+        // The duplicate window waits for a lost block, and history waits for the window.
+        if lost_depth.is_none_or(|depth| *height > header.height.minus(depth)) {
+            assert_eq!(stored, Some(block.certified), "gap={gap}");
+        }
+    }
+    assert_eq!(cluster.get_status(0).durable_height, header.height);
+}
+
+#[test]
+fn member_behind_a_known_handover_stores_no_block_of_the_retired_key() {
+    for gap in [1, 2, 40] {
+        check_catch_up_below_handover(gap, None);
+    }
+}
+
+#[test]
+fn jump_below_a_known_handover_stores_no_block_of_the_retired_key() {
+    check_catch_up_below_handover(500, None);
+}
+
+#[test]
+fn lost_block_below_a_known_handover_leads_to_a_jump() {
+    check_catch_up_below_handover(40, Some(20));
 }
