@@ -51,5 +51,5 @@ As process 1 of a namespace, with a read-only key mount and a data directory on 
 
 ## Encoding
 
-`votes.log` records its creation time as the tag 255 and 16 bytes of nanoseconds. An id is a serial (8 bytes) that is at least the Unix time in milliseconds, a nonce (16) and a checksum.
+`votes.log` records its creation time as the tag 255 and 16 bytes of nanoseconds. An id is a serial (8 bytes) that is at least the Unix time in milliseconds, a nonce (16, of which [eight are fixed](bugs/repeated-upgrade-voids-vote-logs.md)) and a checksum.
 It is renewed before a run's first vote, then every 5 s, and at a clean stop. The key directory holds it as `directory-id-NETWORK-MEMBER`. If either copy is damaged, the vote log counts as lost.

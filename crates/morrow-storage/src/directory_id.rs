@@ -19,6 +19,8 @@ use crate::{Disk, StrictDisk, VoteLog, VoteSerial};
 
 const FILE_NAME: &str = "directory-id";
 const FILE_BYTES: usize = 24 + CHECKSUM_BYTES;
+/// Starts every nonce of a release that records a [`VoteSerial`]. Earlier releases draw all 16 bytes.
+const NONCE_PREFIX: &[u8] = b"serials\0";
 
 /// The default stands for an absent file.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +28,14 @@ struct DirectoryId {
     serial: u64,
     /// Tells apart two directories that got the same serial, because of a crash during a renewal.
     nonce: [u8; 16],
+}
+
+impl DirectoryId {
+    /// Returns whether a release without vote serials has written this id after `vote_serial`. A
+    /// later release replaces it before its first vote, so `vote_serial` is of a replaced directory.
+    fn supersedes_serial(&self, vote_serial: u64) -> bool {
+        !self.nonce.starts_with(NONCE_PREFIX) && self.serial > vote_serial
+    }
 }
 
 struct IdFile {
@@ -171,7 +181,9 @@ impl DirectoryIds {
         let log_serial = read_log_serial(directory)?;
         let ids = self.data.read_id()?.zip(self.read_recorded_ids()?);
         let is_current = ids.is_some_and(|(data, (keys, min_serial))| {
-            (data == keys || data.serial > keys.serial) && log_serial >= min_serial
+            (data == keys || data.serial > keys.serial)
+                && (log_serial >= min_serial
+                    || (log_serial == 0 && keys.supersedes_serial(min_serial)))
         });
         if !is_current {
             VoteLog::write_lost_marker(directory)?;
@@ -224,7 +236,7 @@ impl DirectoryIds {
 
     fn write_next_ids(
         &self,
-        nonce: [u8; 16],
+        mut nonce: [u8; 16],
         unix_ms: u64,
         write_key_id: fn(&IdFile, DirectoryId) -> Result<()>,
     ) -> Result<()> {
@@ -235,6 +247,7 @@ impl DirectoryIds {
             write_key_id(&self.keys, data)?;
         }
         let serial = unix_ms.max(data.serial.max(keys.serial).saturating_add(1));
+        nonce[..NONCE_PREFIX.len()].copy_from_slice(NONCE_PREFIX);
         let id = DirectoryId { serial, nonce };
         self.data.write_id(id)?;
         write_key_id(&self.keys, id)

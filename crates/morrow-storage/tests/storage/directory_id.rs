@@ -260,3 +260,26 @@ fn log_without_an_id_is_intact_beside_an_older_key_directory() {
         assert_eq!(is_intact(data, &id_disk), expected);
     }
 }
+
+/// A `directory-id` that release 0.5.0 wrote.
+const EARLIER_RELEASE_ID: &[u8] = b"\x1f\x77\x1c\x00\xa3\x01\x00\x00\xbe\x17\x4c\xfb\xa0\x2b\
+    \x24\xef\xa4\xfe\x08\x59\xc0\x54\xa1\x3c\x99\x09\x33\x4c";
+
+#[test]
+fn vote_serial_from_before_a_return_to_an_earlier_release_voids_no_log() {
+    let ((_, keys), data) = (create_vote_history(), create_disk());
+    write_file(&data, "directory-id", EARLIER_RELEASE_ID);
+    assert!(!is_intact(&data, &keys));
+    overwrite_file(&keys, &keys.list_files().unwrap()[0], EARLIER_RELEASE_ID);
+    assert!(is_intact(&data, &keys));
+
+    let later_keys = Arc::new(keys.take_snapshot());
+    (VoteSerial::new(later_keys.clone(), &create_network(), VALIDATOR))
+        .record_serial(u64::MAX)
+        .unwrap();
+    assert!(!is_intact(&data, &later_keys));
+
+    // An id of this release excuses no log without a serial, such as one that `cp` has restored.
+    (create_ids(&data, &keys).renew_ids([9; 16], 0)).unwrap();
+    assert!(!is_intact(&data, &keys));
+}
