@@ -41,6 +41,8 @@ pub struct Consent<'a> {
     pub allows_other_segments: bool,
     /// The digests that the operator has confirmed with the holders of the sender index.
     pub sender_indexes: &'a [Digest],
+    /// The Unix time at which the operator installs the generation. A validator's start has none.
+    pub installed_ms: Option<u64>,
 }
 
 /// Consecutive blocks that a member's archive has.
@@ -226,10 +228,7 @@ impl<'a> StoppedValidator<'a> {
             .filter(|report| Some(report.nonce) == end.nonce)
             .ok_or(RecoveryError::UnlistedReport)?;
         self.check_time(generation, end.prepared_ms, now_ms)?;
-        // An approval that is far ahead was made under a wrong clock, so the others have refused its time.
-        if self.approved_ms <= Some(now_ms + 2 * self.network.get_clock_tolerance_ms()) {
-            self.check_approval_order(generation)?;
-        }
+        self.check_approval_order(generation, Some(now_ms))?;
         // The proposal's time shows that the clock is not behind now.
         self.correct_prepared_time(now_ms)?;
         let mut end = self.end.unwrap_or(end);
@@ -281,9 +280,15 @@ impl<'a> StoppedValidator<'a> {
     }
 
     /// Readers follow the latest approved sibling, and a hostile member can complete a quorum unseen.
-    fn check_approval_order(&self, generation: &Generation) -> Result<(), RecoveryError> {
-        match self
-            .approved_ms
+    /// An approval far ahead of `now_ms` was made under a wrong clock, so the others have refused its time.
+    fn check_approval_order(
+        &self,
+        generation: &Generation,
+        now_ms: Option<u64>,
+    ) -> Result<(), RecoveryError> {
+        let max_lead_ms = 2 * self.network.get_clock_tolerance_ms();
+        match (self.approved_ms)
+            .filter(|approved_ms| now_ms.is_none_or(|it| *approved_ms <= it + max_lead_ms))
             .unwrap_or(0)
             .saturating_sub(generation.min_timestamp_ms)
         {
@@ -335,8 +340,12 @@ impl<'a> StoppedValidator<'a> {
                 voted_height,
             });
         }
+        // A clock that is behind would excuse an approval at the true time.
+        let tolerance_ms = validator.network.get_clock_tolerance_ms();
+        let now_ms =
+            (consent.installed_ms).filter(|it| it + tolerance_ms >= generation.min_timestamp_ms);
         // Without this record the member votes only in a generation that a quorum already runs.
-        validator.check_approval_order(generation)?;
+        validator.check_approval_order(generation, now_ms)?;
         end.map_or(Ok(()), |end| {
             validator.write_end(GenerationEnd {
                 accepted_generation: id,

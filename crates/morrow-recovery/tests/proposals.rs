@@ -303,8 +303,7 @@ fn approval_of_a_later_sibling_voids_the_vote_log_for_the_earlier_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_approval_under_a_clock_that_was_ahead_blocks_no_installation() {
+fn approval_under_a_clock_that_was_ahead_blocks_no_installation() {
     let fixture = Fixture::new();
     let (disk, member) = (&fixture.disks[0], MemberId(0));
     let misdated = Generation {
@@ -315,8 +314,17 @@ fn known_issue_approval_under_a_clock_that_was_ahead_blocks_no_installation() {
     let validator = StoppedValidator::open(disk.clone(), &fixture.genesis, &verifier, member);
     validator.unwrap().record_approval(&misdated).unwrap();
     let genesis = fixture.extend_genesis(&[(1, 1), (2, 2), (3, 3)]).unwrap();
-    let (verifier, consent) = (create_verifier(&genesis), Consent::default());
-    let result =
-        StoppedValidator::accept_generation(disk.clone(), &genesis, &verifier, member, consent);
-    assert!(result.is_ok(), "known issue: {result:?}");
+    let verifier = create_verifier(&genesis);
+    let install_at = |installed_ms| {
+        let consent = Consent {
+            installed_ms,
+            ..Consent::default()
+        };
+        StoppedValidator::accept_generation(disk.clone(), &genesis, &verifier, member, consent)
+    };
+    for installed_ms in [None, Some(NOW_MS - 3_600_000), Some(NOW_MS + 3_600_000)] {
+        let result = install_at(installed_ms);
+        assert!(matches!(result, Err(RecoveryError::LaterApproval { .. })));
+    }
+    install_at(Some(NOW_MS)).unwrap();
 }

@@ -107,7 +107,7 @@ pub fn add_advice(error: anyhow::Error) -> anyhow::Error {
             "restore the latest key backups, and propose with their --configuration. If they are lost, compare the members above with those that you expect, pass --allow-removed-members, and repeat that change as soon as blocks resume".into()
         }
         Some(RecoveryError::LaterApproval { .. }) => {
-            "delete generation.json in the channel, and propose again. If this machine's clock was ahead at that approval, approve this generation before you install it. If a quorum already runs this generation, copy a member's genesis file instead, and start the validator".into()
+            "delete generation.json in the channel, and propose again. If a quorum already runs this generation, copy a member's genesis file instead, and start the validator".into()
         }
         Some(RecoveryError::OtherBlock { .. }) => {
             "move the data directory aside, keep it as evidence, and continue with an empty one".into()

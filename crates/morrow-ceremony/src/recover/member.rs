@@ -247,6 +247,7 @@ impl RecoveringMember {
             allows_missing_blocks: overrides.allows_missing_blocks,
             allows_other_segments: overrides.allows_other_segments,
             sender_indexes: overrides.sender_indexes,
+            installed_ms: None,
         };
         ensure!(
             consent.share_configuration.is_some(),
@@ -298,6 +299,7 @@ impl RecoveringMember {
         let verifier = LogVerifier::new(genesis.to_trust_table()?)?;
         let consent = Consent {
             abandoned_height,
+            installed_ms: Some(read_unix_ms()?),
             ..Consent::default()
         };
         let copies = channel.read_sender_indexes(generation)?;
