@@ -15,7 +15,7 @@ That is two faults. The likelier one needs no wrong hardware clock: a shared tim
 | A default of 150 s | Every outage of three minutes would need 101 operators, against the promise that blocks resume unaided. |
 | Believe a jump only if `adjtimex` reports a synchronized clock | The test machine, a virtual one without a time service, reported `STA_UNSYNC` and the maximum error, so such machines would never resume unaided. It misses a wrong source, and the unit's `ProtectClock` forbids the call. |
 | Store the boot id and the boot clock | It covers only a stop without a reboot during which the clock steps, and misdates receipts after a pause that the guest does not count. |
-| Also distrust a clock below the recorded step, which may only have shrunk | That is the usual remedy too: stop, correct the clocks, and start some minutes later. It would halt or misdate that, so the case counts as a start under clocks that are ahead. |
+| Also distrust a clock below the recorded step, which may only have shrunk | That is the usual remedy too: stop, correct the clocks, and start some minutes later. It would halt or misdate that, so the case at first counted as a start under clocks that are ahead. It now [needs a confirmation](restart-believes-reduced-step.md). |
 | Make no block after a start during a step | One time source and one upgrade would stop payments. |
 
 No rule over a validator's own inputs is left to try: each one either believes a wrong start or halts a real outage. An authenticated time service would be a further input.

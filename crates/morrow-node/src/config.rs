@@ -42,7 +42,7 @@ pub struct Config {
     /// Whether a start needs `retention_hours`. The ceremony sets it for each new installation.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub require_retention: bool,
-    /// A start that is later than this after the last block waits for `morrow confirm-time`. The
+    /// After a stop that is longer than this, the validator waits for `morrow confirm-time`. The
     /// default and the maximum are a day, and a value below the step budget counts as that budget.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_outage_seconds: Option<u32>,

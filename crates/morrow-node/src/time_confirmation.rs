@@ -104,7 +104,7 @@ impl Snapshot {
             // While blocks continue, only this validator's clock is wrong, which has its own alert.
             UnconfirmedTime::Jump { .. } if self.is_ready() => return None,
             UnconfirmedTime::Jump { block_ms } => format!(
-                "this machine's clock is over max_outage_seconds or over a day after the last block, of {}",
+                "this machine's clock is over max_outage_seconds or over a day after the last block, of {}, or over the step budget if that block records a step of the clocks",
                 format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(block_ms))
             ),
             UnconfirmedTime::Step { lag_ms } => format!(

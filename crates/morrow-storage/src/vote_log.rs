@@ -305,7 +305,8 @@ pub(crate) fn read_vote_log(directory: &Directory) -> Result<Vec<LogRecord>> {
     Ok(records)
 }
 
-/// Keeps the latest `VoteFloor`, `GenerationEnd` and `Listings`, the highest `PruneFloor`, and the records at or above that floor.
+/// Keeps the latest `VoteFloor`, `GenerationEnd`, `Listings` and `StallTime`, the highest `PruneFloor`,
+/// and the records at or above that floor.
 fn prune_records(records: &mut Vec<LogRecord>) {
     let (mut vote_floor_index, mut prune_floor_index, mut floor) = (0, 0, View(0));
     for (index, record) in records.iter().enumerate() {
@@ -321,6 +322,7 @@ fn prune_records(records: &mut Vec<LogRecord>) {
         .iter()
         .rposition(|it| matches!(it, LogRecord::GenerationEnd(_)));
     let listings_index = (records.iter()).rposition(|it| matches!(it, LogRecord::Listings(_)));
+    let stall_index = (records.iter()).rposition(|it| matches!(it, LogRecord::StallTime(_)));
     let mut indexes = 0..;
     records.retain(|record| {
         let index = indexes.next();
@@ -328,6 +330,7 @@ fn prune_records(records: &mut Vec<LogRecord>) {
             _ if is_vote_floor(record) => index == Some(vote_floor_index),
             LogRecord::GenerationEnd(_) => index == end_index,
             LogRecord::Listings(_) => index == listings_index,
+            LogRecord::StallTime(_) => index == stall_index,
             LogRecord::PruneFloor(_) => index == Some(prune_floor_index),
             _ => record.get_view().is_none_or(|view| view >= floor),
         }

@@ -41,6 +41,8 @@ pub enum LogRecord {
     Listings(Arc<Vec<crate::Accusation>>),
     /// The member has approved a next generation with this `min_timestamp_ms`. It is never pruned.
     GenerationApproval(u64),
+    /// See [`crate::ClockWitness::poll_stall_time`]. The latest of these is never pruned.
+    StallTime(u64),
 }
 
 /// The generation of a vote log.
@@ -93,6 +95,7 @@ impl LogRecord {
             | Self::LegacyCopiedLog
             | Self::Generation(_)
             | Self::GenerationApproval(_)
+            | Self::StallTime(_)
             | Self::GenerationEnd(_) => None,
             Self::Vote(subject) => subject.get_view(),
             Self::Listings(accusations) => accusations.iter().map(|it| it.view).max(),

@@ -281,6 +281,57 @@ fn start_beyond_the_max_outage_expires_no_id_of_the_true_time() {
 }
 
 #[test]
+fn start_believes_no_step_that_has_only_shrunk() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [HOUR_MS; 4]);
+    cluster.run_for(5000);
+    restart_all(&mut cluster, HOUR_MS - 100_000);
+    cluster.run_for(40_000);
+    assert!(matches!(
+        cluster.get_status(0).unconfirmed_time,
+        Some(UnconfirmedTime::Jump { .. })
+    ));
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(60_000);
+    assert_true_block_time(&mut cluster);
+}
+
+#[test]
+fn outage_that_ends_a_step_resumes_at_the_true_time_after_a_confirmation() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [HOUR_MS; 4]);
+    cluster.run_for(5000);
+    (0..4).for_each(|index| cluster.cut_power(index));
+    cluster.run_for(600_000);
+    restart_all(&mut cluster, 0);
+    confirm_time(&mut cluster, 0..3);
+    cluster.run_for(60_000);
+    assert_true_block_time(&mut cluster);
+    assert_eq!(cluster.get_status(3).unconfirmed_time, None);
+}
+
+#[test]
+fn restart_during_a_stall_needs_no_confirmation_unless_the_clocks_step() {
+    for error_ms in [0, 100_000] {
+        let mut cluster = start_cluster(None);
+        cluster.max_outage_ms = Some(60_000);
+        restart_all(&mut cluster, 0);
+        cluster.set_filter(|_, _, _| false);
+        for _ in 0..2 {
+            cluster.run_for(100_000);
+            restart_all(&mut cluster, error_ms);
+        }
+        cluster.heal();
+        cluster.run_for(30_000);
+        let needs_confirmation = cluster.get_status(0).unconfirmed_time.is_some();
+        assert_eq!(needs_confirmation, error_ms > 0);
+        set_clock_errors(&mut cluster, [0; 4]);
+        cluster.run_for(60_000);
+        assert_true_block_time(&mut cluster);
+    }
+}
+
+#[test]
 fn max_outage_counts_only_the_time_before_a_start() {
     for (stopped_ms, cut_off_ms) in [(50_000, 600_000), (600_000, 3000)] {
         let mut cluster = start_cluster(None);

@@ -56,6 +56,7 @@ impl SyncedRecords {
             }
             LogRecord::Vote(_)
             | LogRecord::Listings(_)
+            | LogRecord::StallTime(_)
             | LogRecord::LegacyRecovery
             | LogRecord::LegacyCopiedLog
             | LogRecord::Generation(_)

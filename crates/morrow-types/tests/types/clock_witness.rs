@@ -233,33 +233,6 @@ fn known_issue_block_time_is_right_after_a_pause_that_no_clock_counts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_start_believes_no_step_that_has_only_shrunk() {
-    let mut log = Log::start(0);
-    log.add_blocks(5, HOUR_MS);
-    let (network, unix_ms) = (
-        &log.network,
-        log.now_ms.strict_add_signed(HOUR_MS - 100_000),
-    );
-    let reading = ClockWitness::new(Duration::ZERO, unix_ms, log.block_ms)
-        .with_recorded_step(network, &log.clock)
-        .read_clocks(network, Duration::ZERO, unix_ms, log.block_ms);
-    assert_eq!(reading.witnessed_ms, log.now_ms, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_restart_during_a_stall_needs_no_confirmation() {
-    let mut log = Log::start(0);
-    log.now_ms += 600_000;
-    log.witness = log.witness.with_max_outage(Some(150_000));
-    assert!(log.accepts_own_time(0));
-    log.witness = ClockWitness::new(Duration::from_secs(600), log.now_ms, log.block_ms)
-        .with_max_outage(Some(150_000));
-    assert!(log.accepts_own_time(0), "known issue");
-}
-
-#[test]
 fn early_ids_have_a_limit() {
     assert!(ClockState::has_early_capacity(CREATED_MS, |_| (1 << 24) - 1));
     assert!(!ClockState::has_early_capacity(CREATED_MS, |_| 1 << 24));
