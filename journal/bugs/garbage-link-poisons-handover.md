@@ -8,4 +8,4 @@ A model that tested the core found it. It is a regression of [an earlier fix](pe
 
 **Options.** Refusing such a handover would strand a network on which 0.5.0 has stored a repeated link everywhere. Removing the links while decoding would change the id of a generation that holds them.
 
-**Tests.** `added_links_are_not_stored`, and the case "added links" of `test-vectors/trust.json`. The observer and the restore have no test of their own.
+**Tests.** `added_links_are_not_stored`, `observer_stores_no_added_key_link`, `restore_stores_no_added_key_link`, and the case "added links" of `test-vectors/trust.json`.

@@ -9,7 +9,7 @@ use std::process::Command;
 
 use morrow_crypto::{Bls, deal_keys};
 use morrow_storage::{FileDisk, Opened, Options};
-use morrow_types::{Configuration, DataRecord, Genesis, Parameters};
+use morrow_types::{Configuration, DataRecord, EpochRecord, Genesis, Parameters};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -493,4 +493,22 @@ fn upload_takes_a_missing_handover_from_another_file() {
         &format!("archive verify {object} --genesis genesis.json"),
         0,
     );
+}
+
+#[test]
+fn observer_stores_no_added_key_link() {
+    let mut fixture = Fixture::new();
+    let record = fixture.add_handover_block(1);
+    let DataRecord::Epoch(EpochRecord::Handover(expected)) = &record else {
+        unreachable!("the record is a handover");
+    };
+    write_records(
+        &mut fixture.opened,
+        &[chain::add_invalid_key_link(expected)],
+    );
+    fixture.run(&format!("{EXPORT} --output a"), 0);
+    fixture.run_observer("copy", "--import a --to-height 6", 0);
+    let disk = FileDisk::open_read_only(fixture.root.path().join("copy")).unwrap();
+    let reader = morrow_storage::open_reader(disk, &fixture.chain.network).unwrap();
+    assert_eq!(reader.read_handovers().unwrap(), [expected.clone()]);
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use morrow_archive::{MemoryStore, StoreError};
 use morrow_crypto::{Bls, deal_keys};
 use morrow_storage::{ArchiveReader, Disk, export_archive};
-use morrow_types::{Configuration, DataRecord, Height, MemberCards};
+use morrow_types::{Configuration, DataRecord, EpochRecord, Height, MemberCards};
 
-use crate::chain::{Chain, write_records};
+use crate::chain::{Chain, add_invalid_key_link, write_records};
 use crate::support::*;
 
 /// Returns 100 blocks, of which the 20th ends epoch 0, and its handover.
@@ -161,4 +161,22 @@ fn restore_brings_the_handovers_before_the_duplicate_window() {
         Vec::from_iter(handovers.iter().map(|it| it.get_epoch())),
         [1, 2, 3]
     );
+}
+
+#[test]
+fn restore_stores_no_added_key_link() {
+    let (chain, record) = create_chain_with_handover();
+    let DataRecord::Epoch(EpochRecord::Handover(expected)) = record else {
+        unreachable!("the record is a handover");
+    };
+    let mut node = Node::new(Default::default(), 1);
+    write_records(&mut node.storage, &[add_invalid_key_link(&expected)]);
+    node.follow_chain(&chain, |_| ());
+    node.upload_blocks(true).unwrap();
+
+    let mut wiped = Node::new(node.store, 1);
+    (wiped.archive)
+        .restore_latest_blocks(&mut wiped.storage, &create_verifier())
+        .unwrap();
+    assert_eq!(wiped.storage.reader.read_handovers().unwrap(), [expected]);
 }

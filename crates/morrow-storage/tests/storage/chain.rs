@@ -384,6 +384,18 @@ pub fn check_block(reader: &BlockReader, block: &DurableBlock) -> Result<(), Sto
     Ok(())
 }
 
+/// Returns the record of `handover` with a link that no certificate covers, as a hostile node can send it.
+#[allow(dead_code, reason = "only the tests of other crates call it")]
+pub fn add_invalid_key_link(handover: &Handover) -> DataRecord {
+    let mut handover = handover.clone();
+    handover.earlier_links.push(morrow_types::KeyLink {
+        certified: handover.certified,
+        content_digest: Digest::ZERO,
+        group_key: handover.configuration.threshold.get_group_key(),
+    });
+    DataRecord::Epoch(EpochRecord::Handover(Arc::new(handover)))
+}
+
 pub fn read_file(disk: &impl Disk, name: &str) -> Vec<u8> {
     let file = disk.open_file(name).unwrap().unwrap();
     let mut bytes = vec![0; file.get_length().unwrap() as usize];
