@@ -23,3 +23,16 @@ A model that tested release 0.5.1 found these by reading the code.
 
 Two tests of changes of members are ignored for their CPU time, and each was started once for release 0.5.1. `approval_of_another_transcript_is_not_an_answer_with_150_members` passed in 100 s.
 `key_is_neither_lost_nor_disclosed_in_20000_seeds` was stopped without a result after 2 h 13 min of CPU time. It had printed no failure.
+
+## Leads about keys, votes and clocks
+
+These results come from reading the code. None was run.
+
+| Lead | Result |
+|---|---|
+| A missing `id-directory` link falls back to the older records of the key directory | True. It hides only a restore of the data at the same time, so both directories have gone back, which counts toward f. A dangling link fails the start, and an empty mount point counts as lost state. |
+| The vote serial does not cover `CandidateHeld` | True. The restored validator may close a rank that it has confirmed, which can split the honest votes of that view. It still casts one notarize vote, so two blocks cannot be notarized. |
+| The vote serial does not cover stored votes | True, and they cannot conflict, because the finalized chain determines them. A snapshot that passes is newer than the last consensus vote, and loses that block's data like a damaged disk. |
+| `recover rehearse` runs with production keys | True. It needs the stopped directories of a quorum on one machine, whose owner could run each step too. A refusal would also exclude a test network from a real ceremony. |
+| A generation ignores `max_outage_seconds` | True, and intended. Each approver compares the time of the resumption with its own clock, and its admin signs it. |
+| `approve` accepts false timestamps in a copy of the sender index | Not examined further. It is within the listed assumption that one installed copy is true. |

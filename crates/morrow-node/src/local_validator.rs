@@ -38,6 +38,12 @@ impl LocalValidator {
         self.setup.index
     }
 
+    /// Returns whether the validator is at the end of the network's log, in `epoch`.
+    pub fn is_caught_up_in_epoch(&self, epoch: u64) -> bool {
+        let status = &self.snapshot.get().status;
+        status.is_caught_up && status.epoch == epoch && !status.is_epoch_outdated
+    }
+
     /// Returns the private key of `identity`, if the validator has loaded it.
     pub fn find_identity(&self, identity: PublicKey) -> Option<SigningKey> {
         let key = self

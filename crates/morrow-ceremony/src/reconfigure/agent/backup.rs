@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use morrow_keys::{list_card_files, list_share_files};
-use morrow_node::{Config, Setup};
+use morrow_node::{Config, LocalValidator};
 use morrow_types::Configuration;
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +72,12 @@ pub struct BackupMonitor {
 
 impl BackupMonitor {
     /// Runs the command if its last backup is outdated. `current` is the validator's configuration.
-    pub fn update_backup(&mut self, setup: &Setup, current: &Configuration) -> Result<()> {
+    pub fn update_backup(
+        &mut self,
+        validator: &LocalValidator,
+        current: &Configuration,
+    ) -> Result<()> {
+        let setup = validator.get_setup();
         let _lock = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         // A joiner has no share of the epochs before its own. Its first backup is a step of the change.
         if setup.index >= current.change.next_member_id {
@@ -94,6 +99,10 @@ impl BackupMonitor {
         // Without a record, the archive key may be a new one, and the backup have the right one.
         if is_recorded.map_or(has_later_share, |is_current| !is_current) {
             if !Config::load(&setup.config_path)?.backup_command.is_empty() {
+                // After the restore of older keys and data, the backup can have the share of a later epoch.
+                if !has_left && !validator.is_caught_up_in_epoch(current.change.epoch) {
+                    return Ok(());
+                }
                 let store = KeyStore::open(&setup.config_path)?;
                 // The command may overwrite the only backup, which then has the only copy of that share.
                 ensure!(

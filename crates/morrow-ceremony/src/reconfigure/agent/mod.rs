@@ -81,7 +81,7 @@ fn update_backups(validator: &LocalValidator) {
         std::thread::sleep(STEP_INTERVAL);
         let current = validator.read_documents(|set| set.get_scope().get_current().clone());
         retry.run_task("cannot update the backup of the key directory", || {
-            backup.update_backup(validator.get_setup(), &current)
+            backup.update_backup(validator, &current)
         });
     }
 }

@@ -203,3 +203,26 @@ fn joiner_awaits_its_epoch_for_a_backup_without_an_error() {
     wait_until("the command has run", || marker.exists());
     assert!(!network.read_log(4).contains("cannot update the backup"));
 }
+
+#[test]
+fn restored_older_keys_do_not_replace_the_latest_backup() {
+    let mut network = start_with_backup_command();
+    network.run_script("mkdir backup");
+    network.read_output("reconfigure rehearse --directory .");
+    wait_for_backup_of_current_share(&network);
+    network.stop_validator(3, Signal::TERM);
+    // A backup precedes its own record.
+    network.run_script("cp -a validator-3 older; rm older/backed-up-files.json");
+    network.start_validators(3..4);
+    network.read_output("reconfigure rehearse --directory .");
+    network.wait_for_durable_epoch(2);
+    wait_for_backup_of_current_share(&network);
+    network.stop_founders(Signal::TERM);
+
+    let expected = network.read_file("backup/shares");
+    network.run_script("rm -r validator-3; mv older validator-3");
+    network.spawn(3, network.create_validator_command(3));
+    network.wait_for_log(3, "validator started");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(network.read_file("backup/shares"), expected);
+}
