@@ -498,7 +498,14 @@ fn upload_takes_a_missing_handover_from_another_file() {
 #[test]
 fn observer_stores_no_added_key_link() {
     let mut fixture = Fixture::new();
-    let record = fixture.add_handover_block(1);
+    let (genesis, _) = Genesis::load(&fixture.root.path().join("genesis.json")).unwrap();
+    let (current, dealing) = (
+        Configuration::from_genesis(&genesis),
+        deal_keys::<Bls>(4, 3, [2; 32]),
+    );
+    let [block, record] =
+        (fixture.chain).add_handover(chain::create_fresh_configuration(&current, dealing.public));
+    write_records(&mut fixture.opened, &[block]);
     let DataRecord::Epoch(EpochRecord::Handover(expected)) = &record else {
         unreachable!("the record is a handover");
     };

@@ -6,9 +6,9 @@ use std::time::Duration;
 use morrow_archive::{MemoryStore, StoreError};
 use morrow_crypto::{Bls, deal_keys};
 use morrow_storage::{ArchiveReader, Disk, export_archive};
-use morrow_types::{Configuration, DataRecord, EpochRecord, Height, MemberCards};
+use morrow_types::{Configuration, DataRecord, EpochRecord, Height};
 
-use crate::chain::{Chain, add_invalid_key_link, write_records};
+use crate::chain::{Chain, add_invalid_key_link, create_fresh_configuration, write_records};
 use crate::support::*;
 
 /// Returns 100 blocks, of which the 20th ends epoch 0, and its handover.
@@ -104,14 +104,8 @@ fn loss_of_the_epoch_log_costs_no_object_its_handover() {
 #[test]
 fn handover_without_its_earlier_links_is_not_taken_from_a_file() {
     let (mut chain, dealing) = (create_chain(1, 0), deal_keys::<Bls>(4, 3, [2; 32]));
-    let mut change = Configuration::from_genesis(&create_genesis()).create_change();
-    let cards = (dealing.public.get_public_shares().iter()).map(|&it| MemberCards {
-        current: it,
-        next: it,
-    });
-    change.set_fresh_key(cards.collect());
-    let threshold = dealing.public.clone();
-    let first = Configuration { change, threshold };
+    let current = Configuration::from_genesis(&create_genesis());
+    let first = create_fresh_configuration(&current, dealing.public.clone());
     let mut records = vec![chain.add_block(1_000)];
     records.extend(chain.add_handover(first.clone()));
     chain.dealing = Some(dealing);
@@ -165,7 +159,12 @@ fn restore_brings_the_handovers_before_the_duplicate_window() {
 
 #[test]
 fn restore_stores_no_added_key_link() {
-    let (chain, record) = create_chain_with_handover();
+    let (mut chain, dealing) = (create_chain(1, 19), deal_keys::<Bls>(4, 3, [2; 32]));
+    let current = Configuration::from_genesis(&create_genesis());
+    let [_, record] =
+        chain.add_handover(create_fresh_configuration(&current, dealing.public.clone()));
+    chain.dealing = Some(dealing);
+    (0..80).for_each(|_| drop(chain.add_block(2_000)));
     let DataRecord::Epoch(EpochRecord::Handover(expected)) = record else {
         unreachable!("the record is a handover");
     };

@@ -384,6 +384,21 @@ pub fn check_block(reader: &BlockReader, block: &DurableBlock) -> Result<(), Sto
     Ok(())
 }
 
+/// Returns the successor of `current` with the fresh key `threshold`.
+#[allow(dead_code, reason = "only the tests of other crates call it")]
+pub fn create_fresh_configuration(
+    current: &Configuration,
+    threshold: morrow_crypto::ThresholdPublic,
+) -> Configuration {
+    let cards = (threshold.get_public_shares().iter()).map(|&it| morrow_types::MemberCards {
+        current: it,
+        next: it,
+    });
+    let mut change = current.create_change();
+    change.set_fresh_key(cards.collect());
+    Configuration { change, threshold }
+}
+
 /// Returns the record of `handover` with a link that no certificate covers, as a hostile node can send it.
 #[allow(dead_code, reason = "only the tests of other crates call it")]
 pub fn add_invalid_key_link(handover: &Handover) -> DataRecord {
