@@ -152,15 +152,23 @@ impl BlockSync {
         height.map_or(Height(0), |height| self.network_height.min(*height))
     }
 
+    /// Returns whether only a retired key vouches for a block at `height`.
+    pub(super) fn lacks_required_digest(&self, height: Height) -> bool {
+        height <= self.retired_height && !self.downloads.required_digests.contains_key(&height)
+    }
+
     /// Removes and returns a downloaded block up to `max_height` that waits for no other.
     pub(super) fn take_history_block(
         &mut self,
         io: &Context,
         max_height: Height,
     ) -> Option<Arc<DurableBlock>> {
-        self.downloads.take_block(|height| {
-            height <= max_height && !self.history.awaits_successor(height, io.network.quorum)
-        })
+        let height = self.downloads.iter_finished_heights().find(|height| {
+            *height <= max_height
+                && !self.history.awaits_successor(*height, io.network.quorum)
+                && !self.lacks_required_digest(*height)
+        });
+        self.downloads.take_block(|it| Some(it) == height)
     }
 
     /// Writes an older block if storage lacks it.

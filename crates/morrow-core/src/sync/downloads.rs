@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use morrow_crypto::Digest;
 use morrow_types::{
-    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, Message, Network, Offense,
-    ValidatorIndex, ValidatorSet,
+    BlockBody, BlockChunk, CertifiedHeader, DurableBlock, Height, LogHeader, Message, Network,
+    Offense, ValidatorIndex, ValidatorSet,
 };
 
 use super::download::{Download, Failure, MAX_PARTIAL_COPIES, Step, Timeouts};
@@ -35,6 +35,8 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 const RETRY_DELAYS_PER_ROUND: u32 = 3;
 /// Before the first answer, a hedge waits for queued live data for at most this many fetch timeouts.
 const MAX_QUEUE_TIMEOUTS: u32 = 4;
+/// The limit on the heights whose headers are counted, because hostile peers can name any height.
+const MAX_CLAIMED_HEIGHTS: usize = 256;
 
 pub(crate) struct Downloads {
     downloads: BTreeMap<Height, Download>,
@@ -51,6 +53,10 @@ pub(crate) struct Downloads {
     pub(crate) handover: Option<Arc<DurableBlock>>,
     /// The digests that the hash chain requires next to the gaps in the log.
     pub(crate) required_digests: BTreeMap<Height, Digest>,
+    /// See [`Self::set_unproven_heights`].
+    unproven_heights: Vec<Height>,
+    /// The digest of the header that each peer has served for such a height.
+    header_claims: BTreeMap<Height, BTreeMap<ValidatorIndex, Digest>>,
 }
 
 fn is_unlinked(required_digests: &BTreeMap<Height, Digest>, block: &CertifiedHeader) -> bool {
@@ -82,6 +88,8 @@ impl Downloads {
             late_data_at: None,
             handover: None,
             required_digests: BTreeMap::new(),
+            unproven_heights: Vec::new(),
+            header_claims: BTreeMap::new(),
         }
     }
 
@@ -125,6 +133,56 @@ impl Downloads {
 
     pub(crate) fn get_verified_header(&self, height: Height) -> Option<CertifiedHeader> {
         self.downloads.get(&height)?.verified
+    }
+
+    pub(crate) fn iter_finished_heights(&self) -> impl Iterator<Item = Height> {
+        (self.downloads.iter()).filter_map(|(height, it)| it.block.is_some().then_some(*height))
+    }
+
+    /// Names the blocks of a retired key that no hash chain reaches. Each gets its required digest
+    /// once f + 1 peers have served one header. Until then, their answers count as refusals.
+    pub(crate) fn set_unproven_heights(&mut self, heights: Vec<Height>) {
+        for height in &heights {
+            if let Some(download) = self.downloads.get_mut(height)
+                && download.verified.is_some()
+                && !download.is_checking()
+            {
+                *download = Download::default();
+            }
+        }
+        self.unproven_heights = heights;
+    }
+
+    /// Counts `header` as the claim of `from`. Returns whether its height is still unproven.
+    fn count_header_claim(
+        &mut self,
+        io: &Context,
+        from: ValidatorIndex,
+        header: &LogHeader,
+    ) -> bool {
+        let height = header.height;
+        if !self.unproven_heights.contains(&height) || self.required_digests.contains_key(&height) {
+            return false;
+        }
+        let (claims, digest) = (
+            self.header_claims.entry(height).or_default(),
+            header.compute_digest(),
+        );
+        claims.insert(from, digest);
+        if claims.values().filter(|it| **it == digest).count() >= io.network.get_honest_threshold()
+        {
+            self.header_claims.remove(&height);
+            self.required_digests.insert(height, digest);
+            return false;
+        }
+        if self.header_claims.len() > MAX_CLAIMED_HEIGHTS
+            && let Some((&rarest, _)) = (self.header_claims.iter())
+                .filter(|(other, _)| **other != height)
+                .min_by_key(|(_, claims)| claims.len())
+        {
+            self.header_claims.remove(&rarest);
+        }
+        true
     }
 
     /// Restarts the downloads whose header has turned out not to fit the hash chain.
@@ -332,11 +390,12 @@ impl Downloads {
         from: ValidatorIndex,
         chunk: Arc<BlockChunk>,
     ) -> bool {
+        let is_unproven = self.count_header_claim(io, from, &chunk.certified.header);
         let Some(download) = self.downloads.get_mut(&chunk.certified.header.height) else {
             return false;
         };
         let byte_count = chunk.transfers.as_bytes().len();
-        if is_unlinked(&self.required_digests, &chunk.certified) {
+        if is_unproven || is_unlinked(&self.required_digests, &chunk.certified) {
             download.receive_refusal(from);
         } else if let Some(requested_at) = download.receive_chunk(from, chunk) {
             let elapsed = io.now - requested_at;

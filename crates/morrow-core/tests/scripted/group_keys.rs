@@ -195,83 +195,113 @@ fn create_chain(
     }))
 }
 
-/// Member 0 lacks `gap` blocks below a handover that retires the key. The first answer for each height
-/// is forged. No peer has the block that is `lost_depth` below the handover.
-fn check_catch_up_below_handover(gap: u64, lost_depth: Option<u64>) {
-    let mut cluster = start_isolated_member();
-    cluster.run_for(1000);
-    let read_chunk = |cluster: &Cluster, height| {
-        let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
-        reader.read_chunk(height, 0).unwrap()
-    };
-    let tip = read_chunk(&cluster, cluster.get_status(0).durable_height).unwrap();
-    let mut blocks = create_chain(&cluster, &tip, gap, 1000);
-    let mut forged_blocks = create_chain(&cluster, &tip, gap, 999);
-    let last = blocks.values().last().unwrap().certified.header;
-    let mut handover = create_handover(&cluster, 1);
-    let header = LogHeader {
-        height: last.height.plus(1),
-        timestamp_ms: last.timestamp_ms + 1000,
-        previous: last.compute_digest(),
-        ..handover.certified.header
-    };
-    handover.certified = certify_header(&cluster, header, 0);
-    if let Some(depth) = lost_depth {
-        blocks.remove(&header.height.minus(depth));
-        // Below a lost block, nothing proves the hash chain.
-        forged_blocks.retain(|height, _| *height >= header.height.minus(depth));
-    }
-    cluster.sent.clear();
-    assert_eq!(offer_handover(&mut cluster, handover), 1);
+/// Member 0 lacks the blocks below a handover that retires the key.
+struct CatchUp {
+    cluster: Cluster,
+    blocks: BTreeMap<Height, BlockChunk>,
+    forged_blocks: BTreeMap<Height, BlockChunk>,
+    handover_height: Height,
+}
 
-    for _ in 0..10_000 {
-        for (from, to, message) in std::mem::take(&mut cluster.sent) {
-            let (0, Some(to), Message::GetBlock { height, .. }) = (from, to, message) else {
-                continue;
-            };
-            let answer = match forged_blocks
-                .remove(&height)
-                .or(blocks.get(&height).cloned())
-            {
-                Some(chunk) => Message::BlockChunk(Arc::new(chunk)),
-                None => Message::BlockUnavailable {
-                    height,
-                    held_height: height.minus(1),
-                    last_height: header.height,
-                },
-            };
-            let from = Sender::from(&cluster.genesis.change.members[to]);
-            let message = Envelope::new(1, answer);
-            cluster.handle(0, Input::Message { from, message });
-        }
-        cluster.run_for(5);
-        if blocks.keys().all(|it| read_chunk(&cluster, *it).is_some()) {
-            break;
-        }
-    }
-    for (height, block) in &blocks {
-        let stored = read_chunk(&cluster, *height).map(|chunk| chunk.certified);
-        // The duplicate window waits for a lost block, and history waits for the window.
-        if lost_depth.is_none_or(|depth| *height > header.height.minus(depth)) {
-            assert_eq!(stored, Some(block.certified), "gap={gap}");
+impl CatchUp {
+    fn start(gap: u64) -> Self {
+        let mut cluster = start_isolated_member();
+        cluster.run_for(1000);
+        let reader = &cluster.nodes[0].process.as_ref().unwrap().storage.reader;
+        let tip = reader.read_chunk(reader.get_height(), 0).unwrap().unwrap();
+        let [blocks, forged_blocks] = [1000, 999].map(|it| create_chain(&cluster, &tip, gap, it));
+        let last = blocks.values().last().unwrap().certified.header;
+        let mut handover = create_handover(&cluster, 1);
+        let header = LogHeader {
+            height: last.height.plus(1),
+            timestamp_ms: last.timestamp_ms + 1000,
+            previous: last.compute_digest(),
+            ..handover.certified.header
+        };
+        handover.certified = certify_header(&cluster, header, 0);
+        cluster.sent.clear();
+        assert_eq!(offer_handover(&mut cluster, handover), 1);
+        Self {
+            cluster,
+            blocks,
+            forged_blocks,
+            handover_height: header.height,
         }
     }
-    assert_eq!(cluster.get_status(0).durable_height, header.height);
+
+    /// Answers the requests of 20 s. Member 3 has the forged blocks, and answers before the others,
+    /// which report `last_height`.
+    fn serve_blocks(&mut self, last_height: Height) {
+        let mut requests = Vec::new();
+        for step in 0..4000 {
+            for (from, to, message) in std::mem::take(&mut self.cluster.sent) {
+                if let (0, Some(to), Message::GetBlock { height, .. }) = (from, to, message) {
+                    requests.push((to, height));
+                }
+            }
+            for (to, height) in requests.extract_if(.., |(to, _)| *to == 3 || step > 200) {
+                let blocks = [&self.blocks, &self.forged_blocks][usize::from(to == 3)];
+                let answer = match blocks.get(&height) {
+                    Some(chunk) => Message::BlockChunk(Arc::new(chunk.clone())),
+                    None => Message::BlockUnavailable {
+                        height,
+                        held_height: blocks.range(..height).last().map_or(Height(0), |it| *it.0),
+                        last_height,
+                    },
+                };
+                let from = Sender::from(&self.cluster.genesis.change.members[to]);
+                let message = Envelope::new(1, answer);
+                self.cluster.handle(0, Input::Message { from, message });
+            }
+            self.cluster.run_for(5);
+        }
+    }
+
+    /// Checks that member 0 has the handover, and exactly the blocks of the honest members.
+    fn assert_true_blocks(&self) {
+        let process = self.cluster.nodes[0].process.as_ref().unwrap();
+        for height in self.forged_blocks.keys() {
+            let stored = process.storage.reader.read_header(*height).unwrap();
+            assert_eq!(stored, self.blocks.get(height).map(|it| it.certified));
+        }
+        assert_eq!(process.storage.reader.get_height(), self.handover_height);
+    }
 }
 
 #[test]
 fn member_behind_a_known_handover_stores_no_block_of_the_retired_key() {
-    for gap in [1, 2, 40] {
-        check_catch_up_below_handover(gap, None);
+    for gap in [1, 2, 40, 500] {
+        let mut catch_up = CatchUp::start(gap);
+        catch_up.serve_blocks(catch_up.handover_height);
+        catch_up.assert_true_blocks();
     }
 }
 
 #[test]
-fn jump_below_a_known_handover_stores_no_block_of_the_retired_key() {
-    check_catch_up_below_handover(500, None);
+fn block_of_a_retired_key_below_a_gap_needs_f_plus_one_holders() {
+    for lost_heights in [0..=60, 40..=60] {
+        let mut catch_up = CatchUp::start(500);
+        (catch_up.blocks).retain(|height, _| !lost_heights.contains(&height.0));
+        // The hostile member cannot supply the block whose digest is known, and names a lower one.
+        (catch_up.forged_blocks).retain(|height, _| !(50..=60).contains(&height.0));
+        catch_up.serve_blocks(catch_up.handover_height);
+        catch_up.assert_true_blocks();
+    }
 }
 
 #[test]
-fn lost_block_below_a_known_handover_leads_to_a_jump() {
-    check_catch_up_below_handover(40, Some(20));
+fn lost_block_below_a_handover_leads_to_a_jump_only_if_peers_have_reached_it() {
+    let mut catch_up = CatchUp::start(40);
+    let (height, handover_height) = (
+        catch_up.cluster.get_status(0).durable_height,
+        catch_up.handover_height,
+    );
+    catch_up.blocks.split_off(&handover_height.minus(20));
+    catch_up.serve_blocks(handover_height.minus(21));
+    assert_eq!(catch_up.cluster.get_status(0).durable_height, height);
+    catch_up.serve_blocks(handover_height);
+    assert_eq!(
+        catch_up.cluster.get_status(0).durable_height,
+        handover_height
+    );
 }
