@@ -517,5 +517,8 @@ fn observer_stores_no_added_key_link() {
     fixture.run_observer("copy", "--import a --to-height 6", 0);
     let disk = FileDisk::open_read_only(fixture.root.path().join("copy")).unwrap();
     let reader = morrow_storage::open_reader(disk, &fixture.chain.network).unwrap();
-    assert_eq!(reader.read_handovers().unwrap(), [expected.clone()]);
+    assert_eq!(
+        reader.read_handovers().unwrap(),
+        std::slice::from_ref(expected)
+    );
 }
