@@ -209,6 +209,15 @@ def test_gateway_that_is_not_ready_gets_no_payment(proxy: Proxy) -> None:
         wait_until("only the second gateway gets requests", avoids_first_gateway)
 
 
+def test_failed_connection_disables_no_gateway_behind_nginx(gateways: GatewayPair) -> None:
+    with start_proxy("nginx", gateways) as proxy:
+        for index in range(2):
+            gateways.kill_gateway(index)
+        assert send_request(proxy, "/healthz").status_code == 502
+        proxy.start_gateway(1)
+        assert send_request(proxy, "/healthz").ok
+
+
 def test_unavailable_answers_disable_no_gateway(proxy: Proxy) -> None:
     proxy.gateways.kill_gateway(1)
     with replace_first_gateway(proxy, ready_status=200):
