@@ -13,11 +13,11 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use morrow_archive::{Archive, ArchiveOptions, Publisher, StoreError};
 pub use morrow_archive::{BlockSource, BlockSources, ChunkStream};
 use morrow_keys::SealingConfig;
-use morrow_storage::ArchiveLink;
+use morrow_storage::{ArchiveLink, BlockReader};
 use morrow_types::{Genesis, Height};
 use tokio::sync::SetOnce;
 
@@ -93,6 +93,29 @@ impl OpenArchive {
     pub fn check_mount(config: &ArchiveConfig, data_directory: &Path) -> Result<()> {
         let guard = (config.url.to_directory()).map(|it| MountGuard::new(it, data_directory));
         Ok(guard.map_or(Ok(()), |it| it.check_recorded_upload())?)
+    }
+
+    /// Fails if a raised `first_height` gives up archived heights that the sender index of `blocks` lacks.
+    /// After a recovery from archives, nothing else shows that a key has not paid there.
+    pub(crate) fn check_first_height(&self, blocks: &BlockReader) -> Result<()> {
+        let Some(record) = &self.upload_record else {
+            return Ok(());
+        };
+        let removed = record.list_heights_below(self.link.first_height);
+        if removed.is_empty() {
+            return Ok(());
+        }
+        let gaps = blocks.list_sender_index_gaps()?.into_iter().collect();
+        if let Some(heights) = removed.intersection(&gaps).next() {
+            bail!(
+                "archive.first_height is {}, but the sender index lacks the archived heights {} to {}, so new keys could no longer pay. With the previous first_height, run `morrow recover export-index`, which completes the index. If those objects are lost for good, delete {}",
+                self.link.first_height,
+                heights.start,
+                heights.end - 1,
+                record.path.display()
+            );
+        }
+        Ok(())
     }
 
     fn from_store(

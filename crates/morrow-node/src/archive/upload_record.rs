@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use morrow_archive::Archive;
 use morrow_crypto::Digest;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "archived-heights";
@@ -57,6 +58,13 @@ impl UploadRecord {
     /// Returns whether this directory has had an archive with objects.
     pub fn has_uploads(&self) -> bool {
         self.stored.is_some()
+    }
+
+    /// Returns the recorded heights below `first_height`.
+    pub fn list_heights_below(&self, first_height: u64) -> RangeSet<u64> {
+        let ranges = self.stored.iter().flat_map(|it| &it.heights);
+        let ranges = ranges.map(|(_, it)| it.start..it.end.min(first_height));
+        ranges.filter(|it| !it.is_empty()).collect()
     }
 
     /// Stores the heights of `archive` if they have changed. Retention syncs the directory before it

@@ -577,3 +577,31 @@ fn upload_refuses_the_directory_of_another_user() {
         assert_eq!(network.run_script("find store keys -mindepth 1"), "");
     }
 }
+
+#[test]
+fn first_height_is_raised_only_above_indexed_heights() {
+    let mut network = create_archiving_network();
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_until_pruned(index, 50));
+    network.stop_founders(Signal::TERM);
+    network.run_script("rm validator-?/data/senders-*.bin");
+    let set_first_height = |network: &TestNetwork, index, height: u64| {
+        network.edit_config(index, |config| {
+            config.archive.as_mut().unwrap().first_height = height.try_into().ok();
+        })
+    };
+    set_first_height(&network, 0, 40);
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, "lacks the archived heights 1 to 39");
+    assert_eq!(network.wait_for_exit(0).code(), Some(1));
+
+    for index in 0..VALIDATOR_COUNT {
+        set_first_height(&network, index, 1);
+        network.read_output(&format!(
+            "recover export-index --config validator-{index}/config.toml --channel channel"
+        ));
+        set_first_height(&network, index, 40);
+    }
+    network.start_validators(0..VALIDATOR_COUNT);
+    let account = crate::payments::Account::generate(&network, "new");
+    network.run_json(&account.format_single("r1", 1));
+}
