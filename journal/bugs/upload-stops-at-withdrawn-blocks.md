@@ -7,3 +7,5 @@ A model that tested the operator's tools found it. After a generation, the comma
 **Fix.** Both share that rule, and warn. It now also passes a file that has only withdrawn blocks, such as an abandoned object, if its first block precedes the generation's minimum time.
 
 **Test.** `upload_passes_the_withdrawn_blocks_of_its_files`.
+
+The same model then found that `observe --import` exited at a wholly withdrawn file. Its script passes with this fix.

@@ -17,7 +17,7 @@ use crate::frame::FrameKind;
 use crate::layout::SegmentStart;
 use crate::log_file::LogFile;
 use crate::manifest::{get_segment_name, parse_segment_name};
-use crate::permanent_log::{Contents, PermanentLog};
+use crate::permanent_log::{Contents, PermanentLog, PermanentRecord};
 use crate::recovery::{replay_segments, restore_checkpoint};
 use crate::retention::read_segment_start;
 use crate::store::Store;
@@ -190,7 +190,8 @@ impl ReplayedBlocks {
     }
 
     /// If a copy of the blocks above `height` would take over half of the free space, gives their
-    /// segments second names that retention ignores, and returns those.
+    /// segments second names that retention ignores, and returns those. The epoch log gets one too,
+    /// because it is about to lose the handovers with their keys.
     fn link_large_segments(&self, mut height: Height) -> Result<Option<Vec<String>>> {
         let store = &self.reader.store;
         let (mut byte_count, mut timestamp_ms, mut first_segment) = (0, 0, u32::MAX);
@@ -213,7 +214,7 @@ impl ReplayedBlocks {
         let first_segment = start.map_or(0, |it| it.oldest_referenced_segment);
         let mut link_names = Vec::new();
         for name in store.directory.list_files()? {
-            if parse_segment_name(&name) >= Some(first_segment) {
+            if parse_segment_name(&name) >= Some(first_segment) || name == EpochRecord::FILE_NAME {
                 let link_name = format!("abandoned-{timestamp_ms}-{name}");
                 store.directory.link_file(&name, &link_name)?;
                 link_names.push(link_name);

@@ -9,6 +9,7 @@ use std::path::Path;
 const STORAGE_NAMES: &[&str] = &[
     "abandoned---.archive",
     "abandoned--data-.log",
+    "abandoned--epochs.log",
     "archived-heights",
     "batch-loss",
     "data-.log",

@@ -1,7 +1,8 @@
 //! Blocks that a new generation abandons.
 
+use morrow_crypto::Bls;
 use morrow_storage::{ArchiveReader, Disk, DiskFault, MemoryDisk, Options, UnopenedDirectory};
-use morrow_types::{CertifiedHeader, Height};
+use morrow_types::{CertifiedHeader, Configuration, Genesis, Height, Parameters};
 use rustix::io::Errno;
 
 use crate::chain::*;
@@ -157,4 +158,23 @@ fn blocks_that_exceed_the_free_space_stay_readable_under_second_names() {
             return;
         }
     }
+}
+
+#[test]
+fn linked_segments_keep_their_abandoned_handovers() {
+    let (disk, mut chain) = (create_disk(), Chain::new(create_network()));
+    let mut opened = open_disk(&disk, create_small_options()).unwrap();
+    (0..60).for_each(|_| write_records(&mut opened, &chain.add_blocks(1, 2, 10_000)));
+    let genesis = Genesis::deal::<Bls>(4, 3, Parameters::default(), [1; 32]).0;
+    let mut configuration = Configuration::from_genesis(&genesis);
+    configuration.change = configuration.create_change();
+    write_records(&mut opened, &chain.add_handover(configuration));
+    let (expected, space) = (read_file(&disk, "epochs.log"), disk.get_space().unwrap());
+    drop(opened);
+    disk.set_capacity(Some(space.total_bytes - space.free_bytes + (8 << 10)));
+
+    let names = abandon_blocks_above(&disk, 3).unwrap();
+    let name = names.iter().find(|it| it.ends_with("-epochs.log"));
+    assert!(read_file(&disk, name.expect("the epoch log has a link")) == expected);
+    assert!(read_file(&disk, "epochs.log").len() < expected.len());
 }
