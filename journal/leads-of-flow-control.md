@@ -38,6 +38,18 @@ The lanes' rates bound it, but little margin is left on the slowest machines. A 
 
 So blocks are as slow without any replacement, and their pace returns with the CPU time. Most replaced connections were bulk ones, whose thread has a lower priority. Each row is one run.
 
+## Resends in a guarded view
+
+This was calculated, and not run. At 150 validators, a peer may cause a cost of 224 KB on the control connection in each resend period. A failed rank adds at most two votes and two certificates to each period, which cost 1,672 bytes. The stored votes add up to 16 KB.
+
+| Failed ranks | Part of the limit |
+|---|---|
+| 49, so every hostile member precedes the first honest one | 44% |
+| All 100 | 82% |
+| All 100 in the previous view too, whose votes are also resent | 127% |
+
+The last row needs honest members to fail in two whole views, each after an endorsement. With silent proposers, that row is 65%. Above the limit, messages are delayed.
+
 ## Eased tests
 
 | Test | Result |

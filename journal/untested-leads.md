@@ -59,8 +59,8 @@ Models that tested 0.5.0 and the fixes noted these. They come from reading unles
 | Keys | Restoring an older key backup may let `backup_command` overwrite the latest one. [Real, and fixed](bugs/older-keys-overwrite-latest-backup.md). A missing `id-directory` link falls back to the older records of the key directory. [Read](leads-of-recoveries.md#leads-about-keys-votes-and-clocks). |
 | Recovery | `recover rehearse` also runs if a directory holds a quorum of production keys. [Read](leads-of-recoveries.md#leads-about-keys-votes-and-clocks). |
 | Votes | The vote serial covers neither `CandidateHeld` nor stored votes. [Read](leads-of-recoveries.md#leads-about-keys-votes-and-clocks). |
-| Links | Resends in a long guarded view may approach a peer's control limit at 150 validators. A hostile handover costs one pairing for each real link, once a second. |
-| Relays | Address probes can evict live tunnels from a full relay, and control tunnels may leave no slot for bulk ones. With 150 processes and 50 relays on six saturated cores, up to 22 lanes had no receipt for 75 s. Seen once. |
+| Links | Resends in a long guarded view may approach a peer's control limit at 150 validators. [By calculation, hostile members alone cause at most 44% of it](leads-of-flow-control.md#resends-in-a-guarded-view). A hostile handover costs one pairing for each real link, once a second. |
+| Relays | Address probes can evict live tunnels from a full relay, which is [real, and fixed](bugs/address-check-evicts-tunnel.md). Control tunnels may leave no slot for bulk ones, which is [real, and open](bugs/control-tunnels-fill-relay.md). With 150 processes and 50 relays on six saturated cores, up to 22 lanes had no receipt for 75 s. Seen once. |
 | Proxies | A failed reload of HAProxy by `-sf` loses its inner socket until the next reload. [Real, and open](bugs/haproxy-reload-loses-inner-socket.md). |
 | Archive | These three were real, and are fixed. [A wiped node took an empty bucket for a new one](bugs/wiped-node-beside-empty-bucket-answers-pruned.md), [an observer uploaded nothing during `--import`](bugs/import-begins-no-archive.md), and [a loopback endpoint became a proxy](bugs/loopback-store-becomes-proxy.md). |
 | Recovery | A generation ignores `max_outage_seconds`. `approve` accepts false timestamps in a copy of the sender index. [Both were read](leads-of-recoveries.md#leads-about-keys-votes-and-clocks). One recovery with four damaged data logs stopped at a block that probably nobody had. |

@@ -8,4 +8,6 @@ A model that tested the core found it on four real processes. Two paths of one v
 
 **Cost.** A validator is not asked to relay for a peer to which its own bulk connection is relayed or closed. A validator of 0.5.0 still announces such a peer, but the other end does not.
 
+**Still open.** A [throttled bulk connection that stays direct](lossy-bulk-link-gets-no-relay.md) counts too.
+
 **Test.** `relay_of_only_bulk_links_is_not_safe_to_stop`.

@@ -771,37 +771,71 @@ async fn relay_opens_tunnels_only_to_its_neighbors() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn full_relay_evicts_a_tunnel_only_for_a_valid_request() {
-    let network = TestNetwork::new(1);
-    let target = network.start_endpoint(0, Channel::Control, &[]).await;
-    let addresses = [target.address.clone()];
-    let relay = (network.start_limited_endpoint(2, Channel::Control, &addresses, 2)).await;
-    let open_stream = async |requester| {
-        let socket = TcpStream::connect(&relay.address).await.unwrap();
-        let handshaker = network.create_handshaker(requester);
+/// Validator 2, whose two slots hold control tunnels from validator 1 to 0.
+struct FullRelay {
+    network: TestNetwork,
+    _target: Endpoint,
+    relay: Endpoint,
+    tunnels: Vec<TlsStream<TcpStream>>,
+}
+
+impl FullRelay {
+    async fn start() -> Self {
+        let network = TestNetwork::new(1);
+        let target = network.start_endpoint(0, Channel::Control, &[]).await;
+        let addresses = [target.address.clone()];
+        let mut full = Self {
+            relay: (network.start_limited_endpoint(2, Channel::Control, &addresses, 2)).await,
+            network,
+            _target: target,
+            tunnels: Vec::new(),
+        };
+        let deadline = Instant::now() + TIMEOUT;
+        while full.tunnels.len() < 2 {
+            assert!(Instant::now() < deadline);
+            full.tunnels.extend(full.open_tunnel(1, 0, false).await);
+            // The relay takes two requests a second.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        full
+    }
+
+    async fn open_stream(&self, requester: u16) -> TlsStream<TcpStream> {
+        let socket = TcpStream::connect(&self.relay.address).await.unwrap();
+        let handshaker = self.network.create_handshaker(requester);
         let handshake = handshaker.authenticate_peer(socket, MemberId(2), Purpose::Tunnel);
         handshake.await.unwrap()
-    };
-    let open_tunnel = async |requester, target: u16| {
-        let mut stream = open_stream(requester).await;
-        stream.write_all(&encode(&(target, false))).await.unwrap();
-        stream.read_u8().await.ok().map(|_| stream)
-    };
-    let (deadline, mut tunnels) = (Instant::now() + TIMEOUT, Vec::new());
-    while tunnels.len() < 2 {
-        assert!(Instant::now() < deadline);
-        tunnels.extend(open_tunnel(1, 0).await);
-        // The relay takes two requests a second.
-        tokio::time::sleep(Duration::from_millis(500)).await;
     }
+
+    async fn open_tunnel(
+        &self,
+        requester: u16,
+        target: u16,
+        is_bulk: bool,
+    ) -> Option<TlsStream<TcpStream>> {
+        let mut stream = self.open_stream(requester).await;
+        stream.write_all(&encode(&(target, is_bulk))).await.unwrap();
+        stream.read_u8().await.ok().map(|_| stream)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_relay_evicts_a_tunnel_only_for_a_valid_request() {
+    let mut full = FullRelay::start().await;
     // The check of an address names no target.
-    drop(open_stream(3).await);
-    assert!(open_tunnel(3, u16::MAX).await.is_none());
-    let closure = tokio::time::timeout(Duration::from_millis(500), tunnels[1].read_u8());
+    drop(full.open_stream(3).await);
+    assert!(full.open_tunnel(3, u16::MAX, false).await.is_none());
+    let closure = tokio::time::timeout(Duration::from_millis(500), full.tunnels[1].read_u8());
     assert!(closure.await.is_err(), "the relay has evicted a tunnel");
-    assert!(open_tunnel(3, 0).await.is_some());
-    assert!(tunnels[1].read_u8().await.is_err());
+    assert!(full.open_tunnel(3, 0, false).await.is_some());
+    assert!(full.tunnels[1].read_u8().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn known_issue_control_tunnels_leave_a_slot_for_a_bulk_tunnel() {
+    let full = FullRelay::start().await;
+    assert!(full.open_tunnel(1, 0, true).await.is_some(), "known issue");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
