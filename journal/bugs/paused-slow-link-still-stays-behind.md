@@ -8,9 +8,18 @@
 | The same on 16 Mbit/s, in three runs | 3 to 6 | 3 to 4 |
 | Runs that fell behind without any fault | 5 of 13 | 11 of 14 |
 
-The last row has a wide spread, but does not rule out that the rules made that case worse.
-The later wait for queued live data was measured only behind a proxy, where a first catch-up took 15 to 29 s.
+The last row did not rule out that the rules made that case worse. So release builds with and without them, including the later wait for queued live data, ran the same case side by side. They differed only in the downloads and the length of the pause. The machine was overloaded throughout, and each run ended after 45 s.
 
-**Cause, not proven.** Fetches duplicate up to half of the live batches, and downloads then carry up to 1.4 times the load.
+| Case | Without the rules | With them | With three downloads at first |
+|---|---|---|---|
+| Median seconds to catch up after the pause | 28.5, of 44 runs | 28.5, of 44 | 30, of 14 |
+| Of those runs, within 20 s | 2 | 11 | 1 |
+| Of those runs, still behind after 45 s | 5 | 8 | 1 |
+| Runs that fell behind for over 20 s without any fault | 11 of 12 | 9 of 12 | Not run |
+
+The rules were kept: they leave the median as it was, and widen the spread in both directions. Three downloads gained nothing.
+Most runs without a fault were behind within 13 s, so many of the others were probably behind before their pause.
+
+**Cause, not proven.** In the two runs that never fell behind, fetches added about 40% to the live batches, which nearly filled the link. In some of the slowest catch-ups with the rules, downloads used only two thirds of it.
 
 **Tests.** `known_issue_paused_validator_on_a_slow_link_never_falls_further_behind` and `known_issue_link_below_the_live_traffic_falls_behind_again`.
