@@ -233,6 +233,20 @@ fn known_issue_block_time_is_right_after_a_pause_that_no_clock_counts() {
 }
 
 #[test]
+fn max_outage_counts_no_time_after_an_old_block_is_fetched() {
+    let mut log = Log::start(0);
+    log.now_ms += 600_000;
+    log.witness = ClockWitness::new(Duration::from_secs(600), log.now_ms, log.block_ms)
+        .with_max_outage(Some(150_000));
+    assert!(!log.accepts_own_time(0));
+    log.block_ms = log.now_ms - 100_000;
+    assert!(log.accepts_own_time(0));
+    log.now_ms += 600_000;
+    assert!(log.accepts_own_time(0));
+    assert!(!log.accepts_own_time(60_000));
+}
+
+#[test]
 fn early_ids_have_a_limit() {
     assert!(ClockState::has_early_capacity(CREATED_MS, |_| (1 << 24) - 1));
     assert!(!ClockState::has_early_capacity(CREATED_MS, |_| 1 << 24));
