@@ -332,6 +332,11 @@ impl<'a> StoppedValidator<'a> {
             && (validator.storage.reader.read_header(kept_height)?)
                 .is_none_or(|it| blocks.is_abandoned(&it));
         if !is_other_branch {
+            // An interrupted installation may have abandoned the blocks already.
+            let consent = Consent {
+                abandoned_height: (consent.abandoned_height).filter(|_| voted_height > kept_height),
+                ..consent
+            };
             // An approver may have caught up since, and so have helped to certify a later block.
             validator.check_consent(generation, consent)?;
         } else if consent.abandoned_height != Some(voted_height) {

@@ -328,3 +328,15 @@ fn approval_under_a_clock_that_was_ahead_blocks_no_installation() {
     }
     install_at(Some(NOW_MS)).unwrap();
 }
+
+#[test]
+fn installation_accepts_the_consent_for_blocks_that_are_already_abandoned() {
+    let fixture = Fixture::new();
+    let genesis = fixture.extend_genesis(&[(1, 1), (2, 2), (3, 3)]).unwrap();
+    let (disk, verifier) = (fixture.disks[0].clone(), create_verifier(&genesis));
+    let consent = Consent {
+        abandoned_height: Some(Height(1000)),
+        ..Consent::default()
+    };
+    StoppedValidator::accept_generation(disk, &genesis, &verifier, MemberId(0), consent).unwrap();
+}
