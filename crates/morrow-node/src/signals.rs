@@ -114,7 +114,7 @@ impl Snapshot {
             format!("{reason}; {}", describe_participation(status))
         } else if status.needs_generation {
             format!(
-                "{reason}; more than f validators have lost or copied their vote logs, so start them from the original data directories, or start a new generation with `morrow recover`"
+                "{reason}; more than f validators have lost or copied their vote logs, or lack the records of their id directories. Mount their original data and id directories and restart them, or start a new generation with `morrow recover`"
             )
         } else if let Some(view) = status.missing_finalized_view {
             format!(

@@ -284,6 +284,28 @@ fn id_directory_that_is_mounted_after_a_start_leaves_the_vote_log_intact() {
 }
 
 #[test]
+fn halt_without_id_volumes_names_the_id_directories() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("mkdir ids");
+    for index in 0..2 {
+        network.edit_config(index, |it| it.id_directory = Some("../ids".into()));
+    }
+    network.start_validators(0..VALIDATOR_COUNT);
+    network.wait_for_more_blocks(0, 5);
+    wait_until("both validators have voted", || {
+        network.run_script("ls ids | grep -c ^vote-serial || true") == "2\n"
+    });
+    stop_all(&mut network, Signal::KILL);
+    network.run_script("mv ids volume; mkdir ids");
+    for index in 0..VALIDATOR_COUNT {
+        network.spawn(index, network.create_validator_command(index));
+    }
+    wait_until("the reason names the id directories", || {
+        (network.get_http(0, "/readyz")).is_some_and(|it| it.1.contains("id directories"))
+    });
+}
+
+#[test]
 fn start_syncs_the_installed_files_before_it_votes() {
     for name in ["validator.key", "config.toml", "genesis.json"] {
         let (mut network, shim) = (TestNetwork::initialize(&[]), DiskShim::compile());
