@@ -30,9 +30,13 @@ These results come from reading the code. None was run.
 
 | Lead | Result |
 |---|---|
-| A missing `id-directory` link falls back to the older records of the key directory | True. It hides only a restore of the data at the same time, so both directories have gone back, which counts toward f. A dangling link fails the start, and an empty mount point counts as lost state. |
+| A missing `id-directory` link falls back to the older records of the key directory | True. It hides only a restore of the data at the same time, so both directories have gone back, which counts toward f. A dangling link [makes the start wait](bugs/dangling-id-link-ends-service.md), and an empty mount point counts as lost state. |
 | The vote serial does not cover `CandidateHeld` | True. The restored validator may close a rank that it has confirmed, which can split the honest votes of that view. It still casts one notarize vote, so two blocks cannot be notarized. |
 | The vote serial does not cover stored votes | True, and they cannot conflict, because the finalized chain determines them. A snapshot that passes is newer than the last consensus vote, and loses that block's data like a damaged disk. |
 | `recover rehearse` runs with production keys | True. It needs the stopped directories of a quorum on one machine, whose owner could run each step too. A refusal would also exclude a test network from a real ceremony. |
 | A generation ignores `max_outage_seconds` | True, and intended. Each approver compares the time of the resumption with its own clock, and its admin signs it. |
 | `approve` accepts false timestamps in a copy of the sender index | Not examined further. It is within the listed assumption that one installed copy is true. |
+| `reconfigure seal` does not run `backup_command` again | True: the backup's record lists paths, which sealing keeps. Nothing is lost, and the manual says that sealing erases no earlier plaintext copy. |
+| A recovery from backups logs that a card "is forged or its secret is lost" | Seen by a tester, and not reproduced. `Ceremony::open` says so for any approved change whose card the key files lack, which restored documents can contain. |
+| For a log from 0.2.0, wiped members outvoted the only report with `kept_segments` | Seen by a tester, and not examined. |
+| Forged blocks may poison the sender index | Not examined. The two known ways in which a validator stored such blocks [are](bugs/upward-fetch-stores-forged-block.md) [fixed](bugs/backfill-below-gap-stores-forged-blocks.md). |

@@ -52,6 +52,8 @@ impl Log {
 
     /// Makes the last block that the generation keeps a target of catch-up.
     pub fn add_kept_height(&mut self, io: &Context, height: Height) {
+        // The admins have signed the time at which the generation resumes.
+        self.witness.resolve_step();
         self.sync
             .raise_target(io, self.get_durable_height(), height);
     }

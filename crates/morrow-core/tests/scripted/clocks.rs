@@ -297,6 +297,21 @@ fn start_believes_no_step_that_has_only_shrunk() {
 }
 
 #[test]
+fn step_that_has_ended_limits_no_later_outage() {
+    let mut cluster = start_cluster(None);
+    set_clock_errors(&mut cluster, [HOUR_MS; 4]);
+    cluster.run_for(5000);
+    cluster.cut_power(3);
+    set_clock_errors(&mut cluster, [0; 4]);
+    cluster.run_for(80_000);
+    cluster.cut_power(2);
+    cluster.run_for(200_000);
+    cluster.start(3);
+    let height = cluster.get_status(0).durable_height;
+    cluster.run_until(|cluster| cluster.get_status(0).durable_height > height.plus(2));
+}
+
+#[test]
 fn outage_that_ends_a_step_resumes_at_the_true_time_after_a_confirmation() {
     let mut cluster = start_cluster(None);
     set_clock_errors(&mut cluster, [HOUR_MS; 4]);

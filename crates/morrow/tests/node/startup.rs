@@ -284,6 +284,16 @@ fn id_directory_that_is_mounted_after_a_start_leaves_the_vote_log_intact() {
 }
 
 #[test]
+fn start_waits_for_the_target_of_the_id_directory_link() {
+    let mut network = TestNetwork::initialize(&[]);
+    network.run_script("ln -s ../ids validator-0/id-directory");
+    network.spawn(0, network.create_validator_command(0));
+    network.wait_for_log(0, "a dependency is unavailable");
+    network.run_script("mkdir ids");
+    network.wait_for_log(0, "validator started");
+}
+
+#[test]
 fn halt_without_id_volumes_names_the_id_directories() {
     let mut network = TestNetwork::initialize(&[]);
     network.run_script("mkdir ids");
