@@ -98,3 +98,12 @@ fn known_issue_link_below_the_live_traffic_falls_behind_again() {
     assert!(lags_ms.iter().all(|it| *it < 15_000.0), "{lags_ms:?}");
     assert!(lags_ms.iter().all(|it| *it < 5_000.0), "known issue");
 }
+
+/// Seven of nine clocks are 6.5 hours behind for 2 s. Validator 2 restarts afterwards, and believes its clock.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_leader_that_starts_after_a_step_of_a_quorum_finalizes_its_view() {
+    let report = run_scenario(include_str!("known_issues/start-after-clock-step.toml"));
+    assert_only_check_fails(&report, Check::HonestLeaderFailed);
+    assert!(report.violations.is_empty(), "known issue");
+}
