@@ -12,7 +12,7 @@
 
 **Cause, by reading.** Consensus slows down with the link, so an echo seldom takes the 2 s that mark it as throttled. Handshakes pass too, so a new direct link soon replaces a tunnel.
 
-**Fixed part.** A direct path now needs [padding](bulk-tunnel-uses-lossy-relays.md) to replace a tunnel. In one run at 4,000 bytes a second, the tunnel opened after 22 s and stayed. The p99 of single seconds then fell from 3 to 7 s to under 1 s.
+**Fixed part.** A direct path now needs [padding](bulk-tunnel-uses-lossy-relays.md) to replace a tunnel. In two runs at 4,000 bytes a second, the tunnel opened after about 7 and 23 s, and stayed. The p99 of single seconds was up to 7 s before it, and about 1 s with it.
 
 **Option.** Count overtaken echoes across probes. It was not built, because a long path has overtaken echoes too. The link's least round trip would exclude that, but not a path that becomes long, which would then count as broken for `/safez`.
 

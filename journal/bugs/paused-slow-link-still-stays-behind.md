@@ -17,7 +17,16 @@ The last row did not rule out that the rules made that case worse. So release bu
 | Of those runs, still behind after 45 s | 5 | 8 | 1 |
 | Runs that fell behind for over 20 s without any fault | 11 of 12 | 9 of 12 | Not run |
 
-The rules were kept: they leave the median as it was, and widen the spread in both directions. Three downloads gained nothing.
+Seven validators with separate slow paths to one of them gave these seconds, in five runs each:
+
+| Case | Without the rules | With them |
+|---|---|---|
+| Down for 20 s under load, on paths of 300 to 600 KB/s | 26, 27, 28, 50, 51 | 30, 34, 41, 48, 51 |
+| Wiped, on paths of 1 MB/s | 11, 13, 15, 20, 22 | 11, 13, 16, 16, 18 |
+
+Before the wait for queued live data, such catch-ups were usually 0 to 4 s slower, and one took 45 s instead of 32 s.
+
+The rules were kept. On a shared link they leave the median as it was, and widen the spread in both directions. On slow paths they probably cost time, although the ranges overlap. Three downloads gained nothing.
 Most runs without a fault were behind within 13 s, so many of the others were probably behind before their pause.
 
 **Cause, not proven.** In the two runs that never fell behind, fetches added about 40% to the live batches, which nearly filled the link. In some of the slowest catch-ups with the rules, downloads used only two thirds of it.

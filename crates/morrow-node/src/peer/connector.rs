@@ -32,8 +32,12 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const BULK_FAILURE_MEMORY: Duration = Duration::from_secs(120);
 /// How long the direct dial then waits for that tunnel.
 const BULK_TUNNEL_TIME: Duration = Duration::from_secs(2);
-/// A path that passes padding has three round trips for it, and a rate of over 16 KiB/s.
+/// For this long, a direct bulk link also needs padding. A tunnel takes about 14 round trips to open.
+const BULK_CHECK_TIME: Duration = Duration::from_secs(8);
+/// Padding takes three round trips. This limit also refuses a path of under 16 KiB/s.
 const PADDING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Beside a direct control link, padding only has to show that large packets pass.
+const BULK_PADDING_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct ConnectorSetup {
     pub handshaker: Handshaker,
@@ -145,6 +149,7 @@ impl Connector {
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut dialer = self.create_dialer(peer, names, Purpose::Link(Route::Direct));
         let (mut backoff, mut bulk_failed_at) = (FlapBackoff::default(), None::<Instant>);
+        let mut bulk_check_end = Instant::now();
         loop {
             let was_direct = self.registry.get_links(peer).are_direct();
             if was_direct {
@@ -158,10 +163,12 @@ impl Connector {
                 if previous_time.is_some_and(|time| time.elapsed() < BULK_FAILURE_MEMORY)
                     && !self.registry.list_relays(peer).is_empty()
                 {
+                    let delay_bound = (self.get_delay_bound)();
+                    bulk_check_end = Instant::now() + BULK_CHECK_TIME.max(delay_bound * 40);
                     let tunnel = self
                         .registry
                         .wait_until(peer, |links| !links.has_lost_only_bulk());
-                    let limit = scale_timeout(BULK_TUNNEL_TIME, (self.get_delay_bound)());
+                    let limit = scale_timeout(BULK_TUNNEL_TIME, delay_bound);
                     let _ = timeout(limit, tunnel).await;
                 }
             }
@@ -174,7 +181,11 @@ impl Connector {
                 let _ = timeout(backoff.get_delay(), failure).await;
             }
             for channel in [Channel::Control, Channel::Bulk] {
-                if let Err(error) = self.restore_channel(&mut dialer, peer, channel).await {
+                let is_suspect = channel == Channel::Bulk && Instant::now() < bulk_check_end;
+                if let Err(error) = self
+                    .restore_channel(&mut dialer, peer, channel, is_suspect)
+                    .await
+                {
                     dialer.record_failure(&error);
                     self.request_departure_notice(peer, names).await;
                 }
@@ -184,27 +195,44 @@ impl Connector {
         }
     }
 
-    /// Dials `channel`, unless it is direct or the peer dials it first.
+    /// Dials `channel`, unless it is direct or the peer dials it first. A path that `is_suspect` needs
+    /// padding even if it replaces no tunnel.
     async fn restore_channel(
         &self,
         dialer: &mut Dialer<'_>,
         peer: MemberId,
         channel: Channel,
+        is_suspect: bool,
     ) -> Result<()> {
+        let started_at = Instant::now();
         let mut stream = tokio::select! {
             biased;
             () = self.registry.wait_until(peer, |links| links.is_direct(channel)) => return Ok(()),
             stream = dialer.open_stream() => stream,
         };
-        if self.registry.get_links(peer).keeps_tunnel(channel) {
-            self.check_path(&mut stream).await?;
+        if is_suspect || self.registry.get_links(peer).keeps_tunnel(channel) {
+            // TCP and TLS take one round trip each.
+            self.check_path(&mut stream, peer, started_at.elapsed() / 2)
+                .await?;
         }
         self.open_link(stream, peer, channel, Route::Direct).await
     }
 
     /// Fails unless the path of an authenticated `stream` carries large packets in both directions.
-    pub(super) async fn check_path(&self, stream: &mut TlsStream<TcpStream>) -> Result<()> {
-        let limit = scale_timeout(PADDING_TIMEOUT, (self.get_delay_bound)());
+    /// A bulk path whose `round_trip` leaves too little of the listener's timeout for that stays untested.
+    pub(super) async fn check_path(
+        &self,
+        stream: &mut TlsStream<TcpStream>,
+        peer: MemberId,
+        round_trip: Duration,
+    ) -> Result<()> {
+        let delay_bound = (self.get_delay_bound)();
+        let bulk_limit = BULK_PADDING_TIMEOUT.max(delay_bound * 16);
+        let limit = match self.registry.get_links(peer).is_direct(Channel::Control) {
+            true if round_trip * 4 > bulk_limit => return Ok(()),
+            true => bulk_limit,
+            false => scale_timeout(PADDING_TIMEOUT, delay_bound),
+        };
         (timeout(limit, exchange_padding(stream)).await).with_context(|| {
             format!("the path loses large packets or is slow: padding took over {limit:?}")
         })?

@@ -27,6 +27,8 @@ const DIRECT_DIAL_TIME: Duration = Duration::from_millis(750);
 /// The time after which another relay is tried beside those that have not answered.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// Each new connection of any peer wakes every search, so a peer that keeps reconnecting costs CPU time.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A stream through `relay` on which TLS has authenticated the target.
 struct Tunnel {
@@ -149,7 +151,7 @@ impl Connector {
             }
             let ready_time = selector.get_ready_time(now, &relays);
             tokio::select! {
-                _ = changes.changed() => {}
+                _ = changes.changed() => sleep(MIN_SEARCH_INTERVAL).await,
                 () = sleep_until(ready_time.unwrap_or(now)), if ready_time.is_some() => {}
             }
         }
@@ -187,7 +189,8 @@ impl Connector {
         let round_trip = started_at.elapsed();
         // Only batches fail on the direct path, and a hop of this relay can share that path.
         if channel == Channel::Bulk && self.registry.is_neighbor(target) {
-            (self.check_path(&mut stream).await).with_context(describe_relay)?;
+            (self.check_path(&mut stream, target, round_trip).await)
+                .with_context(describe_relay)?;
         }
         Ok(Tunnel {
             relay,

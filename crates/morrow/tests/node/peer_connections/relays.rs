@@ -132,19 +132,41 @@ async fn bulk_link_that_keeps_failing_beside_a_working_control_link_is_relayed()
         (proxied.proxies[dialer][1 - dialer].loses_large_writes).store(true, Relaxed);
     }
     let network = &proxied.network;
+    submit_transfers_until(network, || {
+        network.get_metric(2, "morrow_relayed_bytes_total") >= 100_000.0
+    })
+    .await;
+}
+
+/// The tunnel takes longer to open than the direct dial waits for it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bulk_link_that_keeps_failing_gets_a_relay_with_slow_handshakes() {
+    let proxied = ProxiedNetwork::start(3);
+    for index in 0..2 {
+        (proxied.proxies[index][1 - index].loses_large_writes).store(true, Relaxed);
+        (proxied.proxies[2][index].handshake_delay_ms).store(1_500, Relaxed);
+    }
+    submit_transfers_until(&proxied.network, || {
+        proxied.network.get_metric(0, RELAYED_PEERS) == 1.0
+    })
+    .await;
+}
+
+/// Submits large batches until `condition` holds.
+async fn submit_transfers_until(network: &TestNetwork, condition: impl Fn() -> bool) {
     let submit_transfers = async {
         loop {
             network.submit_transfers(100, 4_000).await;
         }
     };
-    let wait_for_tunnel = async {
-        while network.get_metric(2, "morrow_relayed_bytes_total") < 100_000.0 {
+    let poll_condition = async {
+        while !condition() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
     tokio::select! {
         () = submit_transfers => {}
-        result = tokio::time::timeout(TIMEOUT, wait_for_tunnel) => result.unwrap(),
+        result = tokio::time::timeout(TIMEOUT, poll_condition) => result.unwrap(),
     }
 }
 
@@ -155,22 +177,10 @@ async fn start_with_bulk_tunnels() -> ProxiedNetwork {
         (proxied.proxies[dialer][listener].loses_large_writes).store(true, Relaxed);
     }
     let network = &proxied.network;
-    let submit_transfers = async {
-        loop {
-            network.submit_transfers(100, 4_000).await;
-        }
-    };
-    let wait_for_tunnels = async {
-        while network.get_metric(3, RELAYED_TUNNELS) != 2.0
-            || network.get_metric(0, RELAYED_PEERS) != 2.0
-        {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::select! {
-        () = submit_transfers => {}
-        result = tokio::time::timeout(TIMEOUT, wait_for_tunnels) => result.unwrap(),
-    }
+    submit_transfers_until(network, || {
+        network.get_metric(3, RELAYED_TUNNELS) == 2.0 && network.get_metric(0, RELAYED_PEERS) == 2.0
+    })
+    .await;
     proxied
 }
 
@@ -184,6 +194,16 @@ async fn bulk_tunnels_stay_until_the_direct_paths_carry_large_packets() {
     }
     for proxies in proxied.proxies.iter().flatten() {
         proxies.loses_large_writes.store(false, Relaxed);
+    }
+    proxied.network.wait_for_metric(0, RELAYED_PEERS, 0.0);
+}
+
+/// Padding takes over 1 s on these paths.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repaired_long_path_replaces_its_bulk_tunnel() {
+    let proxied = start_with_bulk_tunnels().await;
+    for (dialer, listener) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+        (proxied.proxies[dialer][listener].latency_ms).store(600, Relaxed);
     }
     proxied.network.wait_for_metric(0, RELAYED_PEERS, 0.0);
 }
