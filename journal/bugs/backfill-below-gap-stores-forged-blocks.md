@@ -5,7 +5,7 @@ They then were the f + 1 holders on which a client relies, and `morrow receipt` 
 
 **Cause.** History is fetched downward along the hash chain. Once a quorum lacks the last block of a range, one peer's claim supplies the highest block below that gap, and only its certificate was checked.
 
-**Fix.** If that block's key is retired, f + 1 peers must serve the same header. Until then their answers count as refusals, so the range becomes unavailable as after a false claim. The blocks below it follow by the hash chain.
+**Fix.** If that block's key is retired, f + 1 peers must serve the same header. Until then their answers count as refusals, and the range [counts as pruned](sole-holder-below-gap-fails-safez.md). The blocks below it follow by the hash chain.
 
 | Option | Why not |
 |---|---|

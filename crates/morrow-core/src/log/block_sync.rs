@@ -34,7 +34,7 @@ pub(crate) struct BlockSync {
     pub(super) waiting_since: Duration,
     pub(super) jump_height: Option<Height>,
     /// The highest block below the epoch's handover whose group key is retired, or 0.
-    pub(super) retired_height: Height,
+    pub retired_height: Height,
     /// The next block, counting down, whose keys the duplicate window lacks. 0 if it is complete.
     pub(super) window_height: Height,
     /// The timestamp of the block above `window_height`.

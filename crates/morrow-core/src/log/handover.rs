@@ -103,7 +103,7 @@ mod tests {
         history.record_refusals(Height(1), 3);
         assert_eq!(history.count_unavailable(&network), 1);
         log.enter_epoch(&io);
-        log.sync.history.abandon_refused(3);
+        log.sync.history.abandon_refused(3, Height(0));
         assert_eq!(log.sync.history.count_missing(&network), 1);
     }
 }

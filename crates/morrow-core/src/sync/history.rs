@@ -274,10 +274,17 @@ impl History {
             .filter_map(|(height, refusals)| Some((self.missing.get(height)?, refusals)))
     }
 
-    /// Counts the blocks that `peer_count` peers lack as pruned instead of missing.
-    pub fn abandon_refused(&mut self, peer_count: usize) {
-        let excluded = (self.iter_refused())
-            .filter(|(range, refusals)| refusals.excludes_range(*range.start(), peer_count));
+    /// Counts the blocks that `peer_count` peers lack as pruned instead of missing. A claim up to
+    /// `retired_height` that has failed prevents nothing, because too few peers may hold that block
+    /// to prove it. [`Self::retry_pruned`] requests it again.
+    pub fn abandon_refused(&mut self, peer_count: usize, retired_height: Height) {
+        let excluded = self.iter_refused().filter(|(range, refusals)| {
+            let void_claims = refusals.claims.values().filter(|claim| {
+                claim.height < *range.start()
+                    || (claim.height <= retired_height.0 && claim.failure_count > 0)
+            });
+            refusals.peer_count >= peer_count && void_claims.count() >= peer_count
+        });
         for range in Vec::from_iter(excluded.map(|(range, _)| range.clone())) {
             self.pruned.insert(range.clone());
             self.remove_missing(range);
@@ -346,6 +353,22 @@ mod tests {
     }
 
     #[test]
+    fn unprovable_block_of_a_retired_key_counts_as_pruned_after_its_attempt() {
+        let (mut history, network) = (History::default(), create_network());
+        history.add_missing(Height(1)..=Height(9));
+        for (peer, held_height) in [(1, 5), (2, 0), (3, 0)] {
+            history.record_held_height(ValidatorIndex(peer), Height(9), Height(held_height));
+        }
+        history.record_refusals(Height(9), 3);
+        history.abandon_refused(3, Height(20));
+        history.record_refusals(Height(5), 3);
+        history.abandon_refused(3, Height(4));
+        assert_eq!(history.count_missing(&network), 9);
+        history.abandon_refused(3, Height(20));
+        assert_eq!(history.count_missing(&network), 0);
+    }
+
+    #[test]
     fn expiry_keeps_pinned_blocks_in_the_fetch_list() {
         let mut history = History::default();
         history.add_missing(Height(1)..=Height(9));
@@ -359,7 +382,7 @@ mod tests {
         history.add_missing(Height(1)..=Height(9));
         history.record_held_height(ValidatorIndex(1), Height(9), Height(0));
         history.record_refusals(Height(9), 1);
-        history.abandon_refused(1);
+        history.abandon_refused(1, Height(0));
         assert_eq!(history.get_pruned_count(&create_network()), 9);
         history.expire_through(Height(7), &RangeInclusiveSet::new());
         assert_eq!(history.get_pruned_count(&create_network()), 2);
@@ -371,7 +394,7 @@ mod tests {
         history.add_missing(Height(1)..=Height(9));
         history.record_held_height(ValidatorIndex(1), Height(9), Height(0));
         history.record_refusals(Height(9), 1);
-        history.abandon_refused(1);
+        history.abandon_refused(1, Height(0));
         Arc::make_mut(&mut history.inventory).blocks =
             RangeList::from_ascending([1..7, 10..u64::MAX].into_iter());
         assert_eq!(history.get_pruned_count(&create_network()), 3);
