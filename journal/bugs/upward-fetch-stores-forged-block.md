@@ -22,4 +22,4 @@ If peers refuse a block of the chain, the validator jumps once f + 1 of them hav
 **Limits.** A validator that does not know the handover yet still believes its own epoch's key, and stops once it learns that its log differs. A forged block that does not extend the log can stop a validator before a long jump.
 History below a gap has [its own rule](backfill-below-gap-stores-forged-blocks.md).
 
-**Tests.** `member_behind_a_known_handover_stores_no_block_of_the_retired_key` fails without the fix. `lost_block_below_a_handover_leads_to_a_jump_only_if_peers_have_reached_it` guards its liveness.
+**Tests.** `member_behind_a_known_handover_stores_no_block_of_the_retired_key` and `unrequested_block_of_the_retired_key_is_not_stored` fail without the fix. `lost_block_below_a_handover_leads_to_a_jump_only_if_peers_have_reached_it` guards its liveness.

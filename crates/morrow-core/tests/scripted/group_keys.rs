@@ -278,6 +278,17 @@ fn member_behind_a_known_handover_stores_no_block_of_the_retired_key() {
 }
 
 #[test]
+fn unrequested_block_of_the_retired_key_is_not_stored() {
+    let mut catch_up = CatchUp::start(2);
+    let height = catch_up.cluster.get_status(0).durable_height;
+    for _ in 0..10 {
+        let chunk = Arc::new(catch_up.forged_blocks[&height.plus(1)].clone());
+        send_in_epoch(&mut catch_up.cluster, 1, Message::BlockChunk(chunk));
+    }
+    assert_eq!(catch_up.cluster.get_status(0).durable_height, height);
+}
+
+#[test]
 fn block_of_a_retired_key_below_a_gap_needs_f_plus_one_holders() {
     for lost_heights in [0..=60, 40..=60] {
         let mut catch_up = CatchUp::start(500);
