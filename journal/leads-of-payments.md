@@ -47,6 +47,7 @@ A conversion after a restore [sets aside](bugs/downgrade-loses-write-ahead-log.m
 | Lead | Why |
 |---|---|
 | A false `first_height` makes the fetch of earlier receipts retry for ever. | It does. Giving up while a node claims the block would let an outage lose receipts, and no payment waits for the fetch. |
+| A lost reference was listed under a later attempt's id, without a height. | The list has the latest loss of each use, and an attempt has no height. |
 | Late payments that 0.5.0 has read stop no successor. | The successor knows those payments, and the copy's next one stops it. |
 | On a short list, one hostile report lets a converted copy of a replaced key pay while its own validator is down. | Such a list has no honest majority to ask, and needing every node [stopped keys](bugs/silent-node-delays-converted-key.md). The next start asks again. |
 | A second successor pays unannounced in a slot whose id the first has taken. | It announces in the next slot. Waiting would let a thief of the old key stop it for good. |

@@ -12,6 +12,9 @@ use crate::file_rule::FileRule;
 use crate::payer::LogWait;
 use crate::{Order, Payer, PaymentStatus, StateFile, Timestamp, UnknownResult};
 
+/// How many slots one chunk waits for other state files.
+const MAX_WAIT_COUNT: usize = 4;
+
 /// Rows that are recorded, signed and sent together.
 pub struct Chunk {
     orders: Arc<[Order]>,
@@ -113,6 +116,10 @@ pub struct FilePayment<'a> {
     payer: &'a Payer,
     chunks: Vec<Chunk>,
     guard: SharedFileGuard,
+    created: Timestamp,
+    /// The end of the latest wait for another state file after which the file was checked again, with the
+    /// chunks of that check if it has failed.
+    recheck: tokio::sync::Mutex<Option<(Timestamp, Option<Vec<Chunk>>)>>,
 }
 
 impl<'a> FilePayment<'a> {
@@ -157,6 +164,8 @@ impl<'a> FilePayment<'a> {
             payer,
             chunks: checked,
             guard: SharedFileGuard(Arc::new(guard.into())),
+            created,
+            recheck: Default::default(),
         };
         if has_open_rows && file.is_payable() {
             file.check_unpaid_rows(created).await?;
@@ -192,8 +201,51 @@ impl<'a> FilePayment<'a> {
 
     /// Like [`Payer::pay_orders`], for a chunk of a file that [`Self::is_payable`].
     pub async fn pay_chunk(&self, chunk: &Chunk) -> Result<Vec<PaymentStatus>> {
-        let guard = Some(self.guard.clone());
-        self.payer.run_payment(chunk.orders.clone(), guard).await
+        let is_postponed = |status: &PaymentStatus| matches!(status, PaymentStatus::Unknown { cause, .. } if matches!(**cause, UnknownResult::OtherFile(_)));
+        let mut wait_count = 0;
+        loop {
+            // The future is large and rarely needed.
+            if let Some(statuses) = Box::pin(self.recheck_file(chunk)).await? {
+                return Ok(statuses);
+            }
+            let guard = Some(self.guard.clone());
+            let statuses = self.payer.run_payment(chunk.orders.clone(), guard).await?;
+            if wait_count == MAX_WAIT_COUNT || !statuses.iter().any(is_postponed) {
+                return Ok(statuses);
+            }
+            wait_count += 1;
+        }
+    }
+
+    /// Checks all rows again once a wait for another state file has ended, because that one's payments can
+    /// refuse the whole file. Returns the statuses of `chunk` if they do.
+    async fn recheck_file(&self, chunk: &Chunk) -> Result<Option<Vec<PaymentStatus>>> {
+        let Some(end) = self.guard.lock_guard().wait_end else {
+            return Ok(None);
+        };
+        let mut recheck = self.recheck.lock().await;
+        let is_due = recheck
+            .as_ref()
+            .is_none_or(|(time, failed)| *time < end && failed.is_none());
+        if is_due && self.payer.get_block_time() >= end {
+            let chunks = Vec::from_iter(self.chunks.iter().map(|it| Ok(it.orders.clone())));
+            let file = Self::check_file(self.payer, chunks, self.created).await?;
+            *recheck = Some((end, (!file.is_payable()).then_some(file.chunks)));
+        }
+        let mut failed = recheck
+            .iter()
+            .flat_map(|(_, failed)| failed.iter().flatten());
+        let Some(checked) = failed.find(|it| Arc::ptr_eq(&it.orders, &chunk.orders)) else {
+            return Ok(None);
+        };
+        let unsent = PaymentStatus::Unknown {
+            id: None,
+            cause: UnknownResult::OtherFile(end).into(),
+        };
+        let statuses = checked
+            .iter_rows()
+            .map(|(_, status)| status.unwrap_or(&unsent).clone());
+        Ok(Some(statuses.collect()))
     }
 
     /// Records that every row is paid, so that a later file may have equal rows.

@@ -257,12 +257,14 @@ impl Payer {
     }
 
     /// Like [`StateFile::get_slot_end`], for the key that pays now: a predecessor until its cutover.
-    /// Returns `None` while several predecessors may pay, because their slots differ.
+    /// Returns `None` while several predecessors may pay, because their slots differ. The same holds until the end of a
+    /// late announcement's slot, when an outdated copy of a predecessor and an earlier release of this key may both pay.
     pub async fn get_slot_end(&self) -> Result<Option<Timestamp>> {
-        let paying = Vec::from_iter(self.predecessors.iter().filter(|it| !it.is_complete()));
+        let is_paying = |it: &&PredecessorLog| !(it.is_announced() && it.is_complete());
+        let paying = Vec::from_iter(self.predecessors.iter().filter(is_paying));
         let log = match paying[..] {
             [] => &self.log,
-            [predecessor] => &predecessor.log,
+            [predecessor] if !predecessor.has_passed_cutover() => &predecessor.log,
             _ => return Ok(None),
         };
         log.state_file.get_slot_end().await.map(Some)
@@ -481,6 +483,10 @@ impl Payer {
             .log
             .wait_for_progress(|progress| progress.get_block_time() >= time);
         drop(timeout(max_wait, wait).await);
+        self.get_block_time()
+    }
+
+    pub(crate) fn get_block_time(&self) -> Timestamp {
         self.log.watch_progress().borrow().get_block_time()
     }
 

@@ -270,6 +270,10 @@ pub enum UnknownResult {
         "the predecessor {0} has an attempt with an unknown result. Resolve it with `morrow reconcile` for that key"
     )]
     PredecessorAttempt(PublicKey),
+    #[error(
+        "this run has not sent it, because another state file of the key has sent a file before {0}"
+    )]
+    OtherFile(Timestamp),
     #[error("this run has not sent it, because the signer has failed: {0}")]
     SignerFailed(String),
     #[error("this request has not paid it, because {0} earlier payments have no result yet")]
@@ -287,6 +291,7 @@ impl UnknownResult {
             | Self::LateAnnouncement { .. }
             | Self::WithdrawnId { .. }
             | Self::RequestAfterLatestBlock { .. }
+            | Self::OtherFile(_)
             | Self::SignerFailed(_)
             | Self::AttemptLimit(_)
             | Self::ConflictingAttempt(_) => Some(NextAction::Retry),

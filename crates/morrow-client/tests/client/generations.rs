@@ -103,6 +103,33 @@ async fn follower_takes_no_withdrawn_block_before_or_after_the_acceptance() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_generation_check_from_an_outage_ends_with_that_outage() {
+    let mock = MockNetwork::start(&[Honest, Honest, Unavailable, SlowStatus(60_000)]).await;
+    append_transfers(&mock);
+    mock.log.lock().unwrap().is_halted = true;
+    let client = mock.create_client(ClientConfig::default());
+    let end_outage = async {
+        // Each node has answered once it is asked for its last block.
+        while (0..2).any(|index| mock.count_calls(index) == 0) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        mock.log.lock().unwrap().is_halted = false;
+        std::future::pending().await
+    };
+    let is_late = tokio::select! {
+        biased;
+        () = tokio::time::sleep(Duration::from_secs(4)) => true,
+        _ = client.confirm_generation() => false,
+        never = end_outage => never,
+    };
+    assert!(
+        !is_late,
+        "known issue: the check awaits the silent node for 5 s"
+    );
+}
+
+#[tokio::test]
 async fn replayed_receipt_is_refused_before_the_acceptance() {
     let mut mock = MockNetwork::start(&[AbandonedReceipts, Honest, Honest, Honest]).await;
     // The lost block is younger than two block intervals.

@@ -7,8 +7,6 @@
 //!
 //! A marker is stored after its rows. So a copy that has the marker also has those rows, and competes for the next.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
@@ -20,7 +18,7 @@ use tokio::time::Instant;
 use super::{Pass, PaymentRun};
 use crate::account::Account;
 use crate::engine::Engine;
-use crate::{Payment, Timestamp};
+use crate::{Payment, Timestamp, UnknownResult};
 
 /// While a run waits for the next slot, it checks this often whether the other state file has paid its rows.
 const RECHECK_INTERVAL_MS: u64 = 2000;
@@ -88,30 +86,36 @@ impl FileMarkers {
 
 impl PaymentRun<'_> {
     /// Returns whether the recorded attempts may be sent. If not, the open orders must be decided again.
-    /// A wait for another state file does not count toward the timeout, and is added to `started_at`.
+    /// The time until the marker's receipt is added to `started_at`, so that the rows have a whole timeout.
     pub(super) async fn order_file_marker(&mut self, started_at: &mut Instant) -> Result<bool> {
         let (log, state_file) = (self.log, &self.log.state_file);
         let job = state_file.execute(|engine| Ok(FileMarkers::add_marker(engine)));
-        let markers = job.await?;
+        let (markers, submitted_at) = (job.await?, Instant::now());
         let submit = self.submit_markers(
             markers.sign_markers(&state_file.account)?,
             markers.first_index,
         );
+        let end_ms = state_file.account.schedule.get_start_ms(markers.slot + 1);
+        // The validators' proof of an expiry can need a node that is down.
+        let submit = async {
+            tokio::select! {
+                failure = submit => failure,
+                Ok(_) = log.wait_for_progress(|it| it.get_block_time().0 >= end_ms) => Some(Outcome::Expired),
+            }
+        };
         let failure = log
             .run_with_timeout(*started_at + super::OUTCOME_GRACE, submit)
             .await;
-        let end_ms = state_file.account.schedule.get_start_ms(markers.slot + 1);
         match failure.unwrap_or(Some(Outcome::Unknown(UnknownCause::NoAnswer))) {
             None => {
+                *started_at += submitted_at.elapsed();
                 let job = state_file.execute(move |engine| {
                     engine.summary.file_markers.confirm_markers(&markers);
                     Ok(())
                 });
                 return job.await.map(|()| true);
             }
-            Some(Outcome::Conflict(_)) => {
-                *started_at += self.wait_for_other_file(Timestamp(end_ms)).await?
-            }
+            Some(Outcome::Conflict(_)) => self.wait_for_other_file(Timestamp(end_ms)).await?,
             Some(Outcome::Expired | Outcome::Unknown(UnknownCause::UnconfirmedExpiry)) => {
                 self.min_block_ms = self.min_block_ms.max(end_ms);
             }
@@ -144,9 +148,10 @@ impl PaymentRun<'_> {
         None
     }
 
-    /// Waits for a block from `end` on, or until no order is open, and returns how long that has taken.
-    async fn wait_for_other_file(&mut self, end: Timestamp) -> Result<Duration> {
-        let (log, started_at) = (self.log, Instant::now());
+    /// Waits for a block from `end` on, or until no order is open. It then ends the run, because the whole
+    /// file needs another check.
+    async fn wait_for_other_file(&mut self, end: Timestamp) -> Result<()> {
+        let log = self.log;
         if self
             .file_guard
             .as_ref()
@@ -159,7 +164,8 @@ impl PaymentRun<'_> {
         loop {
             let time = log.watch_progress().borrow().get_block_time();
             if time >= end || !self.has_open_orders() {
-                return Ok(started_at.elapsed());
+                self.finish_open_orders(UnknownResult::OtherFile(end));
+                return Ok(());
             }
             let next = end.min(Timestamp(time.0 + RECHECK_INTERVAL_MS));
             match log

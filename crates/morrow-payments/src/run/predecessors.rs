@@ -24,6 +24,10 @@ impl PredecessorLog {
         !progress.needs_user() && progress.get_block_time() >= self.get_end(progress)
     }
 
+    pub fn has_passed_cutover(&self) -> bool {
+        self.log.watch_progress().borrow().get_block_time() >= self.cutover
+    }
+
     /// Returns whether the log is known to need no announcement of the cutover.
     pub fn is_announced(&self) -> bool {
         let progress = self.log.watch_progress().borrow().clone();

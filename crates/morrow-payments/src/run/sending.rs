@@ -274,6 +274,19 @@ mod tests {
         (payer, listener, directory)
     }
 
+    fn create_head(timestamp_ms: u64) -> crate::log::Head {
+        let header = morrow_types::LogHeader {
+            timestamp_ms,
+            ..borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap()
+        };
+        crate::log::Head {
+            header,
+            received_at: Instant::now(),
+            is_new: true,
+            gaps: Default::default(),
+        }
+    }
+
     fn create_order(reference: &str) -> Order {
         Order {
             reference: reference.parse().unwrap(),
@@ -334,16 +347,8 @@ mod tests {
             let mut run = payer.create_run([create_order("a")].into());
             let interval_ms = payer.get_client().get_parameters().block_interval_ms;
             let slot_end_ms = payer.get_state_file().account.schedule.get_start_ms(1000);
-            let header = morrow_types::LogHeader {
-                timestamp_ms: slot_end_ms - interval_ms - margin_ms,
-                ..borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap()
-            };
-            run.log.set_head(crate::log::Head {
-                header,
-                received_at: Instant::now(),
-                is_new: true,
-                gaps: Default::default(),
-            });
+            run.log
+                .set_head(create_head(slot_end_ms - interval_ms - margin_ms));
             tokio::time::advance(Duration::from_millis(interval_ms * age_percent / 100)).await;
             let is_sent = run.wait_for_slot(Instant::now()).await.unwrap();
             assert_eq!(
@@ -351,6 +356,17 @@ mod tests {
                 "margin_ms={margin_ms} age_percent={age_percent}"
             );
         }
+    }
+
+    #[tokio::test]
+    async fn marker_expires_with_its_slot_although_no_validator_answers() {
+        let (payer, _listener, _directory) = create_payer();
+        let mut run = payer.create_run([create_order("a")].into());
+        run.decide_orders(Pass::Send).await.unwrap();
+        let end_ms = run.get_expiry_ms(run.attempts[&0].id);
+        run.log.set_head(create_head(end_ms));
+        assert!(!run.order_file_marker(&mut Instant::now()).await.unwrap());
+        assert_eq!((&run.statuses[..], run.min_block_ms), (&[None][..], end_ms));
     }
 
     #[tokio::test]

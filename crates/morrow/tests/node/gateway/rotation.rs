@@ -379,6 +379,29 @@ fn lookup_before_the_cutover_names_the_slot_of_the_key_that_pays() {
 }
 
 #[test]
+fn lookup_names_no_slot_during_that_of_a_late_announcement() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let [old, new] = replace_key_without_its_copy(&network);
+    let cutover_ms = read_cutover_ms(&network, &old);
+    let gateway = GatewayProcess::spawn(&network, &new, 0, "");
+    wait_until("a lookup names a slot", || {
+        let (status, body) = gateway.client.look_up("r1");
+        status == 404 && body["slot_end_ms"].as_u64() > Some(cutover_ms)
+    });
+    let announcement = list_announcements(&network).remove(0);
+    let id: morrow_types::TransferId = announcement["id"].as_str().unwrap().parse().unwrap();
+    let last_ms = *network
+        .get_network()
+        .get_id_range(id.get_created_ms())
+        .end();
+    let receipt = tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(network.submit_transfers(1, 0))
+        .remove(0);
+    assert!(receipt.certified.header.timestamp_ms > last_ms);
+}
+
+#[test]
 fn lookup_names_no_slot_while_two_predecessors_pay() {
     let network = TestNetwork::start(&SHORT_LIFETIME);
     for name in ["first", "second"] {

@@ -223,6 +223,31 @@ fn only_another_state_file_waits_for_the_slot_of_a_marker() {
 }
 
 #[test]
+fn file_that_has_waited_for_another_state_file_is_refused_whole() {
+    let network = TestNetwork::start(&["--transfer-lifetime-ms", "60000"]);
+    let account = (0..)
+        .map(|index| Account::generate(&network, &format!("bank-{index}")))
+        .find(|it| it.get_remaining_slot_ms(&network) > 80_000)
+        .unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let payers = ["first.state", "second.state"].map(|it| create_payer(&network, &account, it));
+        let first = account.check_rows(&payers[0], [1].into_iter()).await;
+        let created = CREATED.parse().unwrap();
+        let rows = [("a", 1), ("b", 2)].map(|(reference, amount)| {
+            let mut row = first.get_chunks()[0].get_orders()[0].clone();
+            (row.reference, row.payment.amount) = (reference.parse().unwrap(), amount);
+            Ok([row].into())
+        });
+        let second = FilePayment::check_file(&payers[1], rows, created)
+            .await
+            .unwrap();
+        first.pay_chunk(&first.get_chunks()[0]).await.unwrap();
+        second.pay_chunk(&second.get_chunks()[1]).await.unwrap();
+    });
+    account.assert_paid(&network, [1]);
+}
+
+#[test]
 fn later_creation_time_is_refused_until_the_earlier_file_is_finished_or_abandoned() {
     let network = TestNetwork::start(&[]);
     let accounts = ["finishing", "abandoning"].map(|name| Account::generate(&network, name));

@@ -1,0 +1,11 @@
+# A file that had waited for another state file was paid in part
+
+Found by a model that tested [markers](copied-state-pays-file-twice.md#markers) on real processes. A rewriting with one corrected amount lost the marker. After its wait, the equal rows were refused, and the corrected one was paid beside the original.
+
+**Cause.** After the wait, each row was checked alone, although one refused row must refuse the file.
+
+**Fix.** The wait ends the chunk's run, and the whole file is checked again before any chunk continues.
+
+The same model saw chunks on a slow lane take 51 to 60 s instead of 40 to 42 s, because a marker queues behind other rows. Its wait no longer uses up their timeout.
+
+**Test.** `file_that_has_waited_for_another_state_file_is_refused_whole`.
