@@ -6,4 +6,4 @@ Found by a model that tested [markers](copied-state-pays-file-twice.md#markers) 
 
 **Fix.** A block of the next slot ends that wait, as it does for rows.
 
-**Test.** `marker_expires_with_its_slot_although_no_validator_answers`.
+**Test.** `marker_expires_with_its_slot_although_no_validator_answers`, and `file_is_paid_after_its_marker_has_expired` on real processes.

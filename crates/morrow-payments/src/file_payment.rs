@@ -58,6 +58,8 @@ pub(crate) struct FileGuard {
     mark: HistoryMark,
     /// The end of the latest slot in which a chunk has waited for another state file.
     wait_end: Option<Timestamp>,
+    /// The end of the slot of the latest check, until a marker has let the file send.
+    checked_until: Option<Timestamp>,
 }
 
 impl FileGuard {
@@ -103,6 +105,19 @@ pub(crate) struct SharedFileGuard(Arc<Mutex<FileGuard>>);
 impl SharedFileGuard {
     pub fn lock_guard(&self) -> MutexGuard<'_, FileGuard> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the end of the slot of the file's check, if the block time `time` has passed it before the first
+    /// row was sent. Another state file may have paid in that slot, so it counts as a wait for one.
+    pub fn find_expired_check(&self, time: Timestamp) -> Option<Timestamp> {
+        let mut guard = self.lock_guard();
+        let end = guard.checked_until.filter(|end| *end <= time)?;
+        guard.wait_end = guard.wait_end.max(Some(end));
+        Some(end)
+    }
+
+    pub fn record_ordered_marker(&self) {
+        self.lock_guard().checked_until = None;
     }
 
     /// Returns whether this is the first chunk that waits until `end`.
@@ -159,6 +174,7 @@ impl<'a> FilePayment<'a> {
             ),
             mark: state_file.query(|it| Ok(it.get_history_mark())).await?,
             wait_end: None,
+            checked_until: None,
         };
         let mut file = Self {
             payer,
@@ -178,6 +194,10 @@ impl<'a> FilePayment<'a> {
                     }
                 }
             }
+        }
+        if has_open_rows && state_file.account.needs_file_markers() {
+            let end = state_file.get_slot_end().await?;
+            file.guard.lock_guard().checked_until = Some(end);
         }
         Ok(file)
     }
@@ -230,6 +250,8 @@ impl<'a> FilePayment<'a> {
         if is_due && self.payer.get_block_time() >= end {
             let chunks = Vec::from_iter(self.chunks.iter().map(|it| Ok(it.orders.clone())));
             let file = Self::check_file(self.payer, chunks, self.created).await?;
+            let checked_until = file.guard.lock_guard().checked_until;
+            self.guard.lock_guard().checked_until = checked_until;
             *recheck = Some((end, (!file.is_payable()).then_some(file.chunks)));
         }
         let mut failed = recheck

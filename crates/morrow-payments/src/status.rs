@@ -271,7 +271,7 @@ pub enum UnknownResult {
     )]
     PredecessorAttempt(PublicKey),
     #[error(
-        "this run has not sent it, because another state file of the key has sent a file before {0}"
+        "this run has not sent it, because another state file of the key may have sent a file before {0}"
     )]
     OtherFile(Timestamp),
     #[error("this run has not sent it, because the signer has failed: {0}")]

@@ -109,6 +109,9 @@ impl PaymentRun<'_> {
         match failure.unwrap_or(Some(Outcome::Unknown(UnknownCause::NoAnswer))) {
             None => {
                 *started_at += submitted_at.elapsed();
+                self.file_guard
+                    .iter()
+                    .for_each(|it| it.record_ordered_marker());
                 let job = state_file.execute(move |engine| {
                     engine.summary.file_markers.confirm_markers(&markers);
                     Ok(())

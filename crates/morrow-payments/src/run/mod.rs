@@ -97,6 +97,13 @@ impl<'a> PaymentRun<'a> {
             if !self.wait_for_slot(started_at).await? {
                 return Ok(());
             }
+            let get_time = || self.log.watch_progress().borrow().get_block_time();
+            if let Some(end) =
+                (self.file_guard.as_ref()).and_then(|it| it.find_expired_check(get_time()))
+            {
+                self.finish_open_orders(UnknownResult::OtherFile(end));
+                return Ok(());
+            }
             self.announce_cutovers(&[self.log], started_at).await;
             self.check_deadline_support().await?;
             self.decide_orders(Pass::Send).await?;

@@ -348,8 +348,7 @@ fn skip_of_pruned_blocks_applies_to_a_predecessor() {
     let new =
         Account::generate_with_flags(&network, "new", &(format_rotation("old") + " --accounts"));
     wait_for_time(read_cutover_ms(&network, &old));
-    // Both keys download every block, and the late announcement costs a slot.
-    network.run_json(&(new.format_single("r1", 1) + " --account a --timeout 180"));
+    network.run_json(&(new.format_single("r1", 1) + " --account a"));
     let height = network.get_metric(0, "morrow_durable_height") as u64 + 5;
     network.read_blocks(0, height);
     prune_blocks(&mut network, 4, height);

@@ -223,7 +223,44 @@ fn only_another_state_file_waits_for_the_slot_of_a_marker() {
 }
 
 #[test]
+fn file_is_paid_after_its_marker_has_expired() {
+    let network = TestNetwork::start(&SHORT_LIFETIME);
+    let account = (0..)
+        .map(|index| Account::generate(&network, &format!("bank-{index}")))
+        .find(|it| (8000..15_000).contains(&it.get_remaining_slot_ms(&network)))
+        .unwrap();
+    let signal_validators = |signal| (0..4).for_each(|it| network.signal_validator(it, signal));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let payer = create_payer(&network, &account, "first.state");
+        let file = check_equal_rows(&payer, &account, &["a"]).await;
+        signal_validators(Signal::STOP);
+        let resume_validators = async {
+            let remaining_ms = account.get_remaining_slot_ms(&network);
+            tokio::time::sleep(Duration::from_millis(remaining_ms + 1000)).await;
+            signal_validators(Signal::CONT);
+        };
+        let (statuses, ()) = tokio::join!(file.pay_chunk(&file.get_chunks()[0]), resume_validators);
+        let statuses = statuses.unwrap();
+        assert!(
+            matches!(statuses[0], PaymentStatus::Paid { .. }),
+            "{statuses:?}"
+        );
+    });
+    account.assert_paid(&network, [1]);
+}
+
+#[test]
 fn file_that_has_waited_for_another_state_file_is_refused_whole() {
+    assert_refused_whole(false);
+}
+
+#[test]
+fn file_that_starts_in_the_slot_after_its_check_is_refused_whole() {
+    assert_refused_whole(true);
+}
+
+/// Another state file pays an equal of one row after the file's check.
+fn assert_refused_whole(starts_in_next_slot: bool) {
     let network = TestNetwork::start(&["--transfer-lifetime-ms", "60000"]);
     let account = (0..)
         .map(|index| Account::generate(&network, &format!("bank-{index}")))
@@ -242,6 +279,14 @@ fn file_that_has_waited_for_another_state_file_is_refused_whole() {
             .await
             .unwrap();
         first.pay_chunk(&first.get_chunks()[0]).await.unwrap();
+        let end = payers[1].get_state_file().get_slot_end().await.unwrap();
+        while starts_in_next_slot
+            && payers[1]
+                .get_followed_header()
+                .is_none_or(|it| it.timestamp_ms < end.0)
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         second.pay_chunk(&second.get_chunks()[1]).await.unwrap();
     });
     account.assert_paid(&network, [1]);

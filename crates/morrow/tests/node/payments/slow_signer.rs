@@ -40,7 +40,7 @@ impl ExternalSigner for FaultySigner {
     }
 }
 
-fn create_payer(network: &TestNetwork, timeout: Duration, fault: fn(usize) -> Result<()>) -> Payer {
+fn create_payer(network: &TestNetwork, fault: fn(usize) -> Result<()>) -> Payer {
     let signer = FaultySigner {
         key: SigningKey::from_seed([9; 32]),
         call_count: AtomicUsize::new(0),
@@ -53,7 +53,7 @@ fn create_payer(network: &TestNetwork, timeout: Duration, fault: fn(usize) -> Re
     );
     let state_file = StateFile::open(&path, key, &network.get_network(), true).unwrap();
     let config = PayerConfig {
-        timeout: Some(timeout),
+        timeout: Some(TIMEOUT),
         stored_receipts: StoredReceipts::None,
     };
     Payer::new(network.create_client(), state_file, config)
@@ -83,7 +83,7 @@ async fn assert_paid(payer: &Payer, count: usize) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn signing_time_does_not_count_toward_the_timeout() {
     let network = TestNetwork::start(&[]);
-    let payer = create_payer(&network, TIMEOUT, |call_count| {
+    let payer = create_payer(&network, |call_count| {
         if call_count == ORDER_COUNT / 2 {
             std::thread::sleep(TIMEOUT + Duration::from_secs(3));
         }
@@ -95,7 +95,7 @@ async fn signing_time_does_not_count_toward_the_timeout() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn transfers_are_sent_before_the_whole_batch_is_signed() {
     let network = TestNetwork::start(&[]);
-    let payer = create_payer(&network, crate::support::TIMEOUT, |call_count| {
+    let payer = create_payer(&network, |call_count| {
         ensure!(call_count != ORDER_COUNT / 2, "the signer fails");
         Ok(())
     });
@@ -122,7 +122,7 @@ async fn transfers_are_sent_before_the_whole_batch_is_signed() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn batch_whose_signatures_take_more_than_four_slots_is_paid() {
     let network = TestNetwork::start(&["--transfer-lifetime-ms", "5000"]);
-    let payer = create_payer(&network, TIMEOUT, |_| {
+    let payer = create_payer(&network, |_| {
         std::thread::sleep(Duration::from_millis(100));
         Ok(())
     });
