@@ -37,6 +37,8 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | `HTTP_PROXY` gets the requests for a loopback store. | [Fixed](bugs/proxy-gets-loopback-uploads.md) |
 | `archive upload` leaves out a handover that another of its files has. | It now reads the handovers of all files first. See `upload_takes_a_missing_handover_from_another_file`. |
 | A repeated `finish` does not sync the share of a killed run. | It now does. See `repeated_finish_syncs_the_share_of_a_killed_run`. |
+| SIGHUP ends an observer while it reads its genesis file. | The signal now waits for the handler. See `reload_signal_during_the_read_of_the_genesis_file_ends_no_observer`. |
+| The [repair of a retired key's blocks](bugs/archive-repair-stores-forged-blocks.md) passed the limit of 256 covered ranges. | It no longer does. See `hash_chain_adds_no_range_beyond_the_limit_of_the_coverage`. |
 
 ## Corrected texts, without a test
 
@@ -47,6 +49,7 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | The documented `tar` truncates the previous backup, and neither it nor the sealing example syncs. | Both examples now sync, and the backup replaces the earlier one only when it is complete. |
 | Object Lock needs a checksum header, and a write-once store refuses a new `coverage`. | The library's source takes `AWS_CHECKSUM_ALGORITHM`, and the manual now names both needs. No such bucket was tried. |
 | The unit passes no `AWS_*` variables, they are read once, and a machine without CA certificates cannot start. | The manual now says so. |
+| A sink's database of 0.5.0 never gets the index on `withdrawn_transfers (id)`. | By reading, no result depends on it, but each commit can scan that table. The sink's role may not own it, so the changelog has the statement. |
 
 ## Refuted, or intended
 
@@ -64,6 +67,8 @@ Models noted these while they read or tested releases 0.5.0 and 0.5.1. Each link
 | A directory of an earlier release has no reserve for a start on a full volume. | Intended: it deletes no unindexed block, and prunes once 1% is freed. See `unindexed_directory_without_a_reserve_is_pruned_once_one_percent_is_freed`. |
 | Objects in a directory have mode 0644. | By reading, the unit's `UMask` and the manual's mode 700 for the directory keep them private. Nothing checks that mode. |
 | Banks with the same `file` path count as one copy. | Intended, because that path may be one shared volume. It can only make `/safez` fail. |
+| A validator is whole although only the end of a range that a quorum lacks is archived. | [Intended](bugs/restored-gap-fails-safez.md). The rest counts in `morrow_peer_pruned_blocks`, is still requested, and is no copy for `/safez`. |
+| A hostile peer's isolated blocks use up the repair's 256 ranges. | By reading, it needs true blocks, and honest holders then fill the gaps between them. If no honest peer has those, the archive also misses the one gap in which their history begins. `morrow_archive_missing_blocks` counts it, and `archive upload` fills it only from its start. |
 
 ## Not tried
 

@@ -260,9 +260,9 @@ impl Repairer {
         let table = self.verifier.get_table();
         let needs_confirmation = |it: &Range<u64>| table.needs_confirmation(Height(it.end - 1));
         let mut import_range =
-            |source: &BlockSource, heights: Range<u64>, confirm: &dyn Fn(&LogHeader) -> bool| {
+            |stream: ChunkStream, heights: Range<u64>, confirm: &dyn Fn(&LogHeader) -> bool| {
                 let deadline = read_clock() + SOURCE_TIMEOUT;
-                let chunks = source(heights.clone()).take_while(|_| read_clock() < deadline);
+                let chunks = stream.take_while(|_| read_clock() < deadline);
                 // A key can also be retired during the download.
                 let is_confirmed = |it: &LogHeader| {
                     self.verifier.find_confirmed_digest(it.height).is_none() || confirm(it)
@@ -301,7 +301,7 @@ impl Repairer {
                     let confirm =
                         |it: &LogHeader| digests.get(&it.height.0) == Some(&it.compute_digest());
                     if let Some(&start) = digests.keys().next()
-                        && import_range(source, start..part.end, &confirm)?
+                        && import_range(source(start..part.end), part.clone(), &confirm)?
                     {
                         return restore_result;
                     }
@@ -309,7 +309,9 @@ impl Repairer {
             }
             // For a retired key, this reaches the blocks below one that no node has.
             for source in &nodes {
-                if import_range(source, part.clone(), &|it| sources.confirm_header(it))? {
+                if import_range(source(part.clone()), part.clone(), &|it| {
+                    sources.confirm_header(it)
+                })? {
                     return restore_result;
                 }
             }

@@ -168,3 +168,18 @@ fn known_issue_supplied_file_puts_no_forged_block_into_an_archive() {
     let _ = (scenario.node.publisher).import_blocks(1..31, chunks, verifier, &[]);
     scenario.repair_archive(&Peers(Vec::new()));
 }
+
+#[test]
+fn hash_chain_adds_no_range_beyond_the_limit_of_the_coverage() {
+    let mut scenario = Scenario::new();
+    (0..520).for_each(|_| drop(scenario.chain.add_block(2_000)));
+    let (chain, node) = (&scenario.chain, &scenario.node);
+    for height in (LAST_HEIGHT + 2..).step_by(2).take(256) {
+        let (heights, verifier) = (height..height + 1, scenario.verifier.clone());
+        let chunks = iter_chunks(chain, heights.clone());
+        (node.publisher.import_blocks(heights, chunks, verifier, &[])).unwrap();
+    }
+    let stored = std::iter::once(50..HANDOVER_HEIGHT + 1).collect();
+    scenario.repair_archive(&Peers(vec![(chain, stored)]));
+    assert_eq!(node.archive.get_covered_heights().unwrap().len(), 256);
+}

@@ -1,6 +1,7 @@
 //! `morrow observe`. Forged, stalled and pruned sources are in `python/tests/test_observer.py`.
 
 use std::fs;
+use std::io::Write;
 
 use morrow_client::{Client, ClientConfig, Connector, Lookup};
 use morrow_types::{Genesis, TransferId};
@@ -368,4 +369,22 @@ fn observer_with_a_permanent_gap_answers_for_a_converted_state_file() {
     });
     mark_as_converted(&network.directory.path().join("bank.key.state"));
     network.run_json(&account.format_command("reconcile", &node));
+}
+
+#[test]
+fn reload_signal_during_the_read_of_the_genesis_file_ends_no_observer() {
+    let mut network = TestNetwork::start(&[]);
+    network.run_script("mkdir slow; mkfifo slow/genesis.json; cp nodes.json slow");
+    let line = format!(
+        "observe --directory slow --data-directory observer --listen {}",
+        network.get_address(OBSERVER, 1)
+    );
+    fs::create_dir_all(network.get_path(OBSERVER, "")).unwrap();
+    network.spawn(OBSERVER, network.create_client_command(&line));
+    // This returns once the observer has opened the pipe.
+    let pipe = fs::File::create(network.directory.path().join("slow/genesis.json"));
+    network.signal_validator(OBSERVER, Signal::HUP);
+    network.run_script("rm slow/genesis.json; cp genesis.json slow");
+    (pipe.unwrap().write_all(&network.read_file("genesis.json"))).unwrap();
+    network.wait_for_log(OBSERVER, "observer started");
 }

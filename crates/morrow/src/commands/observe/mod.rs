@@ -60,6 +60,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    // The handler needs the runtime, which starts only after the files are read.
+    ReloadSignal::defer_signal()?;
     super::follow::check_height_range(arguments.from_height, arguments.to_height)?;
     let api_config = arguments.access.create_config()?;
     let (genesis, verifier) = arguments.connection.load_genesis()?;
