@@ -10,4 +10,6 @@ A model noted the lead while it read [a fix](step-one-defeats-empty-archive-chec
 
 **Kept.** Without a current source, an import still begins no archive, because a recovery relies on an empty store staying empty. `archive upload` needs no source.
 
-**Test.** `observer_begins_its_archive_during_an_import`.
+**A second fault.** A model that tested this passed `day-1`, `day-10` and `day-2`, as a shell sorts them. Retention now pruned past the gap, so the last file was skipped, as in release 0.5.0. Files are now imported by ascending height.
+
+**Tests.** `observer_begins_its_archive_during_an_import` and `observer_imports_its_files_by_ascending_height`.

@@ -4,7 +4,7 @@ A model that tested the operator's tools found it on real processes. Once the ol
 
 **Cause.** After the loss of every disk, the archives answer in place of the sender index, and no node rebuilds it. Nothing checked that before a member gave up archived heights.
 
-**Fix.** A validator's start refuses a `first_height` above heights that `archived-heights` lists and that its index lacks. It names `recover export-index`, which rebuilds them. The check needs no request to the store.
+**Fix.** A validator's start refuses a `first_height` above heights that its record of archived heights lists and that its index lacks. It names `recover export-index`, which rebuilds them. The check needs no request to the store.
 
 **Rejected.** A rebuild in the background would make every member download its whole archive unasked, for months at the reference load, and the refusal would still be needed meanwhile.
 

@@ -2,18 +2,45 @@
 
 use std::fs::File;
 use std::io::BufReader;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use morrow_client::ChainVerifier;
 use morrow_storage::ArchiveReader;
+use morrow_types::Height;
 
 use crate::Observer;
 use crate::handovers::get_next_epoch;
 
 impl Observer {
+    /// Imports the archives at `paths` by ascending height, because retention never returns to a gap.
+    pub async fn import_archives(&self, paths: &[PathBuf]) -> Result<()> {
+        let mut archives = Vec::new();
+        for path in paths {
+            let result = self.read_first_height(path);
+            archives.push((
+                result.with_context(|| format!("cannot verify {}", path.display()))?,
+                path,
+            ));
+        }
+        archives.sort_by_key(|(first_height, _)| *first_height);
+        for (_, path) in archives {
+            self.import_archive(path).await?;
+        }
+        Ok(())
+    }
+
+    /// A pipe can be read only once, so it comes last.
+    fn read_first_height(&self, path: &Path) -> Result<Height> {
+        if !path.metadata()?.is_file() {
+            return Ok(Height(u64::MAX));
+        }
+        let archive = ArchiveReader::new(BufReader::new(File::open(path)?), &self.network)?;
+        Ok(*archive.get_heights().start())
+    }
+
     /// Stores the blocks of the archive at `path` that are not stored yet.
-    pub async fn import_archive(&self, path: &Path) -> Result<()> {
+    async fn import_archive(&self, path: &Path) -> Result<()> {
         let result = self.queue_archived_blocks(path).await;
         let block_count = result.with_context(|| format!("cannot verify {}", path.display()))?;
         self.replica.sink.flush().await;

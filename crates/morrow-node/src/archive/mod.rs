@@ -112,7 +112,7 @@ impl OpenArchive {
                 self.link.first_height,
                 heights.start,
                 heights.end - 1,
-                record.path.display()
+                record.format_paths()
             );
         }
         Ok(())

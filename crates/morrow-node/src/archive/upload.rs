@@ -156,7 +156,7 @@ impl OpenArchive {
                     ensure!(
                         self.archive.has_any_generation()?,
                         "the archive has no objects, although this node has uploaded some; check its URL, and mount its volume. To begin a new archive, delete {}",
-                        record.path.display()
+                        record.format_paths()
                     );
                 }
                 let mut uploader = Uploader::new(publisher, blocks.clone());
@@ -190,7 +190,8 @@ fn update_record(record: &mut UploadRecord, archive: &Archive, warned_at: &mut O
         tracing::warn!(%error, "cannot write {path}");
     } else if is_incomplete.unwrap_or(false) {
         tracing::warn!(
-            "the archive lacks blocks that it had before this start, so requests for them fail; check its URL and its volume. If no node has them any more, stop this one and delete {path}"
+            "the archive lacks blocks that it had before this start, so requests for them fail; check its URL and its volume. If no node has them any more, stop this one and delete {}",
+            record.format_paths()
         );
     } else {
         return;

@@ -27,6 +27,8 @@ struct Contents {
 pub(super) struct UploadRecord {
     pub path: PathBuf,
     copy_path: Option<PathBuf>,
+    /// Those of both files at the start.
+    loaded_heights: Vec<(Digest, Range<u64>)>,
     stored: Option<Contents>,
 }
 
@@ -35,34 +37,34 @@ impl UploadRecord {
     pub fn load(data_directory: &Path, key_file: Option<&Path>, archive: &Archive) -> Self {
         let path = data_directory.join(FILE_NAME);
         let copy_path = key_file.map(|it| it.with_added_extension("heights"));
-        if let Some(copy_path) = &copy_path
-            && let Err(error) = restore_copy(copy_path, data_directory)
-        {
-            tracing::warn!(%error, "cannot restore {}", copy_path.display());
-        }
-        let result = fs::read(&path).and_then(|it| Ok(serde_json::from_slice::<Contents>(&it)?));
-        if let Some(error) = (result.as_ref().err()).filter(|it| it.kind() != ErrorKind::NotFound) {
-            tracing::warn!(%error, "cannot read {}", path.display());
-        }
-        let stored = result.ok();
-        if let Some(contents) = &stored {
-            archive.add_expected_heights(&contents.heights);
-        }
+        let stored = read_contents(&path);
+        // Either file can be missing, or come from an earlier backup.
+        let records =
+            (stored.clone().into_iter()).chain(copy_path.as_deref().and_then(read_contents));
+        let loaded_heights = Vec::from_iter(records.flat_map(|it| it.heights));
+        archive.add_expected_heights(&loaded_heights);
         Self {
             path,
             copy_path,
+            loaded_heights,
             stored,
         }
     }
 
-    /// Returns whether this directory has had an archive with objects.
+    /// Names the files that the operator deletes to give up the recorded heights.
+    pub fn format_paths(&self) -> String {
+        let paths = std::iter::once(&self.path).chain(&self.copy_path);
+        Vec::from_iter(paths.map(|it| it.display().to_string())).join(" and ")
+    }
+
+    /// Returns whether this node has had an archive with objects.
     pub fn has_uploads(&self) -> bool {
-        self.stored.is_some()
+        !self.loaded_heights.is_empty()
     }
 
     /// Returns the recorded heights below `first_height`.
     pub fn list_heights_below(&self, first_height: u64) -> RangeSet<u64> {
-        let ranges = self.stored.iter().flat_map(|it| &it.heights);
+        let ranges = self.loaded_heights.iter();
         let ranges = ranges.map(|(_, it)| it.start..it.end.min(first_height));
         ranges.filter(|it| !it.is_empty()).collect()
     }
@@ -88,18 +90,12 @@ impl UploadRecord {
     }
 }
 
-/// Restores the record only in a directory without segments, because in any other the operator has deleted it.
-fn restore_copy(copy_path: &Path, data_directory: &Path) -> io::Result<()> {
-    for entry in data_directory.read_dir()? {
-        let name = entry?.file_name();
-        if name == FILE_NAME || name.to_string_lossy().starts_with("data-") {
-            return Ok(());
-        }
+fn read_contents(path: &Path) -> Option<Contents> {
+    let result = fs::read(path).and_then(|it| Ok(serde_json::from_slice(&it)?));
+    if let Some(error) = (result.as_ref().err()).filter(|it| it.kind() != ErrorKind::NotFound) {
+        tracing::warn!(%error, "cannot read {}", path.display());
     }
-    match fs::read(copy_path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        bytes => replace_file(&data_directory.join(FILE_NAME), &bytes?),
-    }
+    result.ok()
 }
 
 fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {

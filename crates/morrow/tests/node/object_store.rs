@@ -483,8 +483,8 @@ async fn start_beside_an_empty_store_denies_no_archived_block_and_begins_no_arch
     };
     let busy = Answer::Busy(morrow_api::BusyReason::Behind);
 
-    // The volume is unmounted, and the record in the data directory is lost.
-    let script = "mv store volume; mkdir store; mv validator-0/data/archived-heights .";
+    // The volume is unmounted, and both records are lost.
+    let script = "mv store volume; mkdir store; mv validator-0/data/archived-heights .; rm validator-0/archive.key.heights";
     assert_eq!(restart_with(&mut network, script).await, busy);
     let upload = format!(
         "archive upload first.archive --genesis genesis.json --archive-key validator-0/archive.key --archive-url {url}"
@@ -505,7 +505,7 @@ async fn start_beside_an_empty_store_denies_no_archived_block_and_begins_no_arch
     let script = r#"mkdir stor; sed -i 's,/store",/stor",' validator-0/config.toml"#;
     assert_eq!(restart_with(&mut network, script).await, busy);
 
-    let script = "rm validator-0/data/archived-heights";
+    let script = "rm -f validator-0/data/archived-heights validator-0/archive.key.heights";
     assert_eq!(restart_with(&mut network, script).await, Answer::Pruned);
 }
 
@@ -535,8 +535,10 @@ async fn wiped_validator_beside_an_empty_store_denies_no_archived_block() {
     let script = "rm -r validator-0/data; mv store volume; mkdir store; touch store/new-archive";
     assert_eq!(restart_with(&mut network, script).await, busy);
     network.wait_for_log(0, "lacks blocks that it had before this start");
-    assert_eq!(restart_with(&mut network, "true").await, busy);
-    let script = "rm validator-0/data/archived-heights";
+    // A directory that was filled or restored has blocks, and no record.
+    let script = "rm -f validator-0/data/archived-heights";
+    assert_eq!(restart_with(&mut network, script).await, busy);
+    let script = "rm -f validator-0/data/archived-heights validator-0/archive.key.heights";
     assert_eq!(restart_with(&mut network, script).await, Answer::Pruned);
     let answer = restart_with(&mut network, "rm -r store; mv volume store").await;
     assert_eq!(answer, Answer::Receipt(receipt.clone()));
@@ -604,4 +606,20 @@ fn first_height_is_raised_only_above_indexed_heights() {
     network.start_validators(0..VALIDATOR_COUNT);
     let account = crate::payments::Account::generate(&network, "new");
     network.run_json(&account.format_single("r1", 1));
+}
+
+#[test]
+fn observer_imports_its_files_by_ascending_height() {
+    let network = TestNetwork::start(&[]);
+    network.read_blocks(0, 6);
+    for (name, first_height) in [("day-2", 1), ("day-10", 4)] {
+        network.read_output(&format!(
+            "archive export --data-directory validator-0/data --genesis genesis.json --from-height {first_height} --to-height {} --output {name}",
+            first_height + 2
+        ));
+    }
+    let line = "observe --directory . --data-directory copy --to-height 6 --import day-10 day-2";
+    let log = String::from_utf8(network.run_client(line).stderr).unwrap();
+    let [first, second] = ["day-2", "day-10"].map(|name| log.find(name).expect(&log));
+    assert!(first < second, "{log}");
 }

@@ -139,9 +139,7 @@ async fn store_blocks(observer: &Observer, arguments: &Arguments) -> Result<()> 
         observer.check_retained(Height(arguments.from_height))?;
     }
     observer.salvage_blocks().await?;
-    for path in &arguments.import {
-        observer.import_archive(path).await?;
-    }
+    observer.import_archives(&arguments.import).await?;
     let Some(last_height) = arguments.to_height else {
         return observer.replicate_log().await;
     };
