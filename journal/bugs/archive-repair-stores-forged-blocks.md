@@ -19,7 +19,7 @@ Where no chain reaches, it fetches upward as before, and asks for each object's 
 | Write the objects first, and catalog them once they are confirmed | A repair and `recover prepare` take uncataloged objects from the store. |
 | Request only headers | It needs a new message, which 0.5.0 would not answer. |
 
-**Cost.** The repair downloads the blocks of retired keys twice. Below a block that no node has, it takes none that fewer than f + 1 peers store. An archive that 0.5.0 has filled is not checked again.
+**Cost.** The repair downloads the blocks of retired keys twice. Below a block that no node has, it takes none that fewer than f + 1 peers store. On real processes, a single holder that had lost heights 176 to 200 no longer supplied 1 to 175, and two holders did. An archive that 0.5.0 has filled is not checked again.
 
 **Open.** `archive upload`, `observe --import` and the objects in the node's own store still need only their certificates, as in [any offline verifier](retired-shares-forge-old-receipts.md).
 They have no nodes to ask, and a required hash chain would refuse every file below a lost block or before the next file has arrived.
