@@ -36,7 +36,7 @@ A model that tested the first form of this fix found three faults on real proces
 ## Cost and limits
 
 A repaired path that carries under about 16 KiB/s keeps a working control tunnel, and so can one whose round trip exceeds 330 ms while the tunnel's is within 2Δ. A bulk connection that has failed twice can stay closed for about 11 s if no relay works.
-A lossy path with a round trip of over 750 ms still displaces its tunnel. A peer of 0.5.0 neither sends nor returns padding.
+A lossy path with a round trip of over 750 ms still displaces its tunnel. By reading, so does one whose dial takes over 1.5 s for another reason, such as lost SYNs, because that time counts as two round trips. A peer of 0.5.0 neither sends nor returns padding.
 The first gap remains, because a direct bulk connection must fail twice. It belongs to the [open issue](lossy-bulk-link-gets-no-relay.md) that nothing measures such a connection.
 
 ## Tests
