@@ -14,3 +14,14 @@ Models ran these on one machine with 32 cores, mostly at a load average above 10
 | The same with 7 processes and the repaired runner | 8265523a | Passed |
 | 41 recorded histories with an independent checker: power losses, hostile members in recoveries, changes, clocks, read errors, mixed releases, TLS, keys in a token, the reference window and lying nodes | c6ed54bf | No violation. Further runs failed on errors of the checker or on slow syncs of the shared disk. |
 | The scripts of 46 finds in this release | 98c55efd | 38 passed. Five show known issues. Two stop at a wait that their fix has added, and adapted copies passed on earlier commits. One [passes in part](bugs/incomplete-index-stops-converted-key.md). |
+
+## The last checks
+
+Only [the undoing of one fix](bugs/overload-goodput-falls-on-fast-cores.md) changed the code after 3cfc543f. It returns the pacemaker to that of a94c8459.
+
+| Check | Commit | Result |
+|---|---|---|
+| `morrow sim sweep` on about 24,000 seeds from 410,000,000 | 0c2812a9 | [One open bug](bugs/start-after-step-fails-turns.md) |
+| The same on the 50,000 seeds from 420,000,000, with a fifth of `chaos` and both committee sizes | 3cfc543f | **One failed,** as it does on 0.5.0. In `chaos` seed 420019134 with 12 validators, all honest clocks are 280 days behind during the first two blocks. Blocks then stop, which fits the documented wait for `confirm-time` after a day: the seed passes with ten hours instead. The simulator's check is unchanged. |
+| Each of the 17 fuzz targets for 120 s, without a sanitizer | 3cfc543f | No failure |
+| 0.5.0 and 0.5.1 alternately, three times each | 3cfc543f | [Performance](../docs/reference/performance.md) has the figures. The p99 of batches of 10,000 was 1,454, 1,354 and 1,347 ms, against 1,493, 1,338 and 1,540. |
