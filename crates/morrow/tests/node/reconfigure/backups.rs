@@ -211,8 +211,8 @@ fn restored_older_keys_do_not_replace_the_latest_backup() {
     network.read_output("reconfigure rehearse --directory .");
     wait_for_backup_of_current_share(&network);
     network.stop_validator(3, Signal::TERM);
-    // A backup precedes its own record.
-    network.run_script("cp -a validator-3 older; rm older/backed-up-files.json");
+    // A backup precedes its own record, which the stop may have prevented.
+    network.run_script("cp -a validator-3 older; rm -f older/backed-up-files.json");
     network.start_validators(3..4);
     network.read_output("reconfigure rehearse --directory .");
     network.wait_for_durable_epoch(2);
